@@ -39,6 +39,10 @@ final class StripeProgress {
 
   /** Makes the chunks below the median of the stripes' first missing chunks due. */
   void updateMedian(long nowNanos) {
+    // A lease holder that is the only replica has no trusted stripe.
+    if (missingChunks.isEmpty()) {
+      return;
+    }
     int[] firstMissingChunks =
         missingChunks.values().stream()
             .mapToInt(stripe -> stripe.isEmpty() ? announcedChunkCount : stripe.nextSetBit(0))

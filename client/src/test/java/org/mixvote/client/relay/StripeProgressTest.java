@@ -51,6 +51,17 @@ class StripeProgressTest {
     assertThat(progress.getLagNanos(CHUNK_COUNT, 250)).isZero();
   }
 
+  @Test
+  void noChunkIsDueWhileTheOnlyReplicaHoldsTheLease() {
+    TrusteeId holder = TrusteeId.ofReplica(0);
+    StripeProgress holderProgress =
+        new StripeProgress(
+            new StripePlan(new TestElection(1, 2, 10).getManifest(), holder), holder);
+    holderProgress.updateMedian(100);
+
+    assertThat(holderProgress.getLagNanos(0, 250)).isZero();
+  }
+
   private void deliverStripes(Predicate<TrusteeId> isDelivered) {
     IntStream.range(0, CHUNK_COUNT).forEach(progress::recordAnnouncement);
     IntStream.range(0, CHUNK_COUNT)
