@@ -21,7 +21,7 @@ import org.mixvote.tlog.checkpoint.Receipt;
 public final class ProposalFiles {
   private static final byte[] SIGNATURE_LABEL =
       ByteWriter.withLabel("mixvote/v1/proposal-signature").toBytes();
-  private static final int MAXIMUM_BYTE_COUNT = 4096;
+  private static final int MAXIMUM_SIGNATURE_FILE_BYTE_COUNT = 4096;
 
   private ProposalFiles() {}
 
@@ -31,8 +31,9 @@ public final class ProposalFiles {
 
   public static <P extends Proposal<?>> P readProposal(Path file, Class<P> type, Manifest manifest)
       throws IOException {
+    String commandName = type.equals(ReissueProposal.class) ? "reissue" : "postpone";
     P proposal =
-        DocumentFiles.readDocument(file, MAXIMUM_BYTE_COUNT, bytes -> Json.decode(bytes, type));
+        DocumentFiles.readJson(file, type, "a proposal from '" + commandName + " propose'");
     if (!proposal.electionId().equals(manifest.getElectionId())) {
       throw new VerificationException(
           "proposal.election_id",
@@ -50,7 +51,7 @@ public final class ProposalFiles {
     for (Path file : signatureFiles) {
       signatures.readFile(
           file,
-          MAXIMUM_BYTE_COUNT,
+          MAXIMUM_SIGNATURE_FILE_BYTE_COUNT,
           bytes ->
               ByteReader.decodeFully(
                   bytes,
@@ -70,7 +71,7 @@ public final class ProposalFiles {
     Receipt receipt =
         DocumentFiles.readDocument(
             file,
-            Receipt.MAXIMUM_BYTE_COUNT,
+            "a receipt from 'reissue submit' or 'postpone submit'",
             bytes -> Receipt.parseText(manifest.getLogIdentity(), bytes));
     receipt.verify(new CheckpointVerifier(manifest.getLogIdentity()));
     return receipt;

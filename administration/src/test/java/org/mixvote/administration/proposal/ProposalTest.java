@@ -156,6 +156,17 @@ class ProposalTest {
         .hasMessageContaining("proposal.election_id");
   }
 
+  @Test
+  void namesTheExpectedKindOfFile() throws IOException {
+    Path file = directory.resolve("postponement.json");
+    ProposalFiles.writeProposal(file, proposePostponement(LATER));
+
+    assertThatThrownBy(() -> ProposalFiles.readProposal(file, ReissueProposal.class, manifest))
+        .hasMessageEndingWith("the file must be a proposal from 'reissue propose'");
+    assertThatThrownBy(() -> ProposalFiles.readReceipt(file, manifest))
+        .hasMessageContaining("the file must be a receipt");
+  }
+
   private ReissueProposal proposeReissue(int rollIndex, PollState.Stage stage) {
     return ReissueProposal.create(
         manifest,

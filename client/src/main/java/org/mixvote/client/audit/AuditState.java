@@ -54,8 +54,7 @@ record AuditState(
     if (!Files.exists(file)) {
       createEmpty(electionId).writeFile(file);
     }
-    AuditState state =
-        DocumentFiles.readDocument(file, bytes -> Json.decode(bytes, AuditState.class));
+    AuditState state = DocumentFiles.readJson(file, AuditState.class, "the state file of an audit");
     if (!state.electionId.equals(electionId)) {
       throw new VerificationException(
           "audit.state",
