@@ -62,6 +62,13 @@ groups:
         annotations:
           summary: This clock is behind the board's.
           runbook: docs/runbook.md#a-clock-is-wrong
+      - alert: MixvoteClockAhead
+        expr: (timestamp(mixvote_board_time_seconds) - mixvote_board_time_seconds > 4) <= 20
+        for: 2m
+        labels: {severity: warning}
+        annotations:
+          summary: This clock is ahead of the board's, or the node lags behind the log.
+          runbook: docs/runbook.md#a-clock-is-wrong
       - alert: MixvoteBacklog
         expr: mixvote_pending_ballots > 5000
         for: 30s
@@ -83,7 +90,9 @@ groups:
           summary: The data directory has less than 5 GB left.
           runbook: docs/runbook.md#a-disk-is-full
       - alert: MixvoteDutyFailing
-        expr: increase(mixvote_duty_failures_total[1m]) > 10
+        # A transfer that times out fails only about once a minute.
+        expr: increase(mixvote_duty_failures_total[2m]) > 0
+        for: 3m
         labels: {severity: warning}
         annotations:
           summary: A duty keeps failing on a transfer or a write.
