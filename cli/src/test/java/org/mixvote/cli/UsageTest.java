@@ -4,6 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.mixvote.cli.CommandResult.runCommand;
 
 import java.io.IOException;
+import java.net.InetAddress;
+import java.net.ServerSocket;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -56,6 +58,17 @@ class UsageTest {
     Path file = Files.writeString(directory.resolve("manifest.json"), "original");
     runCommand("demo --data-directory ?", directory).assertFailure(1, "is not empty");
     assertThat(file).hasContent("original");
+  }
+
+  @Test
+  void appliesTheTimeoutToTheManifestDownload() throws IOException {
+    try (ServerSocket silentServer = new ServerSocket(0, 0, InetAddress.ofLiteral("127.0.0.1"))) {
+      runCommand(
+              "status --timeout 1 --replica ? --election-id ?",
+              "http://127.0.0.1:" + silentServer.getLocalPort(),
+              "0".repeat(64))
+          .assertFailure(1, "no verified answer within 1000 ms");
+    }
   }
 
   /** Only a new process initializes Vert.x, which replaces {@code System.err} meanwhile. */
