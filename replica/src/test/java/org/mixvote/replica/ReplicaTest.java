@@ -20,6 +20,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.mixvote.client.receipt.ReceiptCheck;
 import org.mixvote.client.receipt.ReceiptChecker;
 import org.mixvote.client.receipt.ReceiptStatus;
+import org.mixvote.client.statement.PollState;
 import org.mixvote.client.status.ElectionStatus;
 import org.mixvote.client.voting.BallotReceipt;
 import org.mixvote.client.voting.CastOutcome;
@@ -119,7 +120,7 @@ class ReplicaTest {
 
     assertThat(postEntry(election.signReschedule(new Reschedule(0, 0, 0)).toEntry()))
         .isEqualTo("none");
-    client.waitForClose(TIMEOUT).join();
+    client.waitForPollState(PollState::hasClosed, TIMEOUT).join();
     assertThat(client.castBallot(late, TIMEOUT).join())
         .isEqualTo(new CastOutcome.Refused("polls_closed", "polls have closed"));
     assertThat(client.findBallot(new BallotEntry(late).computeHash(), TIMEOUT).join()).isEmpty();

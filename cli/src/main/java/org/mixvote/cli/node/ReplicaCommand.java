@@ -3,7 +3,6 @@ package org.mixvote.cli.node;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.time.Clock;
-import java.time.Instant;
 import java.util.concurrent.Callable;
 import org.mixvote.board.storage.BoardSnapshots;
 import org.mixvote.cli.ExitStatus;
@@ -87,10 +86,9 @@ public final class ReplicaCommand {
       NodeSettings settings = options.node.resolveSettings(options.collectFiles());
       Manifest manifest = settings.readManifest();
       boolean isRestart = Files.exists(Replica.getBlobDirectory(settings.dataDirectory()));
-      boolean mayHaveOpened =
-          manifest.isRehearsal() || manifest.getOpeningTime().toInstant().isBefore(Instant.now());
-      // Growing the heap can take 20 s, during which the board may lack a quorum.
-      if (!(isRestart && mayHaveOpened)) {
+      // A rehearsal's polls can be open before the opening time, and growing the heap can take
+      // 20 s, during which the board may lack a quorum.
+      if (!(isRestart && manifest.isRehearsal())) {
         HeapWarmUp.growHeap(manifest);
       }
       KeyFile key = settings.readKey(Role.REPLICA);

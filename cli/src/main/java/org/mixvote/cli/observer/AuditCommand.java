@@ -15,7 +15,7 @@ import org.mixvote.client.audit.Audit;
 import org.mixvote.client.audit.AuditCheck;
 import org.mixvote.client.audit.AuditListener;
 import org.mixvote.client.audit.AuditOptions;
-import org.mixvote.rehearsal.check.AuditSummary;
+import org.mixvote.client.audit.AuditSummary;
 import org.mixvote.rehearsal.control.Progress;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;

@@ -17,6 +17,7 @@ import org.mixvote.client.query.ReplyCollector;
 import org.mixvote.common.Hash;
 import org.mixvote.common.VerificationException;
 import org.mixvote.election.manifest.Manifest;
+import org.mixvote.tlog.BoardPaths;
 
 /** Downloads the manifest whose hash is the pinned election id. */
 public final class ManifestFetcher {
@@ -57,7 +58,8 @@ public final class ManifestFetcher {
     var _ =
         pool.runQuery(
                 endpoint ->
-                    endpoint.get("/manifest.json", Manifest.MAXIMUM_BYTE_COUNT, REQUEST_TIMEOUT),
+                    endpoint.get(
+                        "/" + BoardPaths.MANIFEST, Manifest.MAXIMUM_BYTE_COUNT, REQUEST_TIMEOUT),
                 collector,
                 timeout,
                 mismatchDetector)

@@ -132,11 +132,6 @@ public final class VoterClient implements AutoCloseable {
                 new BallotContext(manifest.getElectionId(), state.electionKey().orElseThrow()));
   }
 
-  /** Waits until polls have closed. Every later answer reflects the close. */
-  public CompletableFuture<PollState> waitForClose(Duration timeout) {
-    return waitForPollState(PollState::hasClosed, timeout);
-  }
-
   /** Waits until the election has an outcome. Every later answer reflects it. */
   public CompletableFuture<PollState> waitForOutcome(Duration timeout) {
     return waitForPollState(PollState::hasOutcome, timeout);
@@ -153,7 +148,8 @@ public final class VoterClient implements AutoCloseable {
     pool.close();
   }
 
-  private CompletableFuture<PollState> waitForPollState(
+  /** Waits for a state that meets {@code condition}. No later answer is older than that state. */
+  public CompletableFuture<PollState> waitForPollState(
       Predicate<PollState> condition, Duration timeout) {
     long startTime = System.nanoTime();
     return fetchCredential(0, timeout)

@@ -72,15 +72,12 @@ public final class PrecomputationCheck {
   }
 
   private Optional<String> describeLocalWork(TrusteeId trustee, long acceptedCount) {
-    Address admin =
-        trustee.isMixer()
-            ? deployment.getAddresses().mixers().get(trustee.index()).admin()
-            : deployment.getAddresses().replicas().get(trustee.index()).admin();
-    if (admin == null) {
+    Optional<Address> admin = deployment.getAddresses().findAdminAddress(trustee);
+    if (admin.isEmpty()) {
       return Optional.empty();
     }
     try {
-      TrusteeProgress progress = fetchProgress(admin);
+      TrusteeProgress progress = fetchProgress(admin.get());
       return progress.precomputationFinished()
               && progress.verifiedCommitmentCount() >= acceptedCount
           ? Optional.empty()

@@ -1,12 +1,9 @@
-package org.mixvote.rehearsal.check;
+package org.mixvote.client.audit;
 
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
-import org.mixvote.client.audit.AuditCheck;
-import org.mixvote.client.audit.AuditReport;
-import org.mixvote.client.audit.AuditedElection;
 import org.mixvote.client.status.ElectionStatus.Node;
 import org.mixvote.election.participant.TrusteeId;
 import org.mixvote.election.result.NamedTally;
