@@ -3,7 +3,6 @@ package org.mixvote.math.field;
 import static org.mixvote.math.field.LimbLayout.ACTIVE;
 
 import java.util.List;
-import org.mixvote.math.field.LimbLayout.Operation;
 
 /**
  * The kernels behind {@link Rows}, with their fallbacks. A kernel's threshold is about the number

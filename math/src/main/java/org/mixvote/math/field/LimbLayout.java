@@ -18,19 +18,6 @@ enum LimbLayout {
    */
   INTEGER(260);
 
-  /** The kernels that each layout has. */
-  enum Operation {
-    MULTIPLY,
-    MULTIPLY_SUBTRACT,
-    SQUARE,
-    SQUARE_SUBTRACT,
-    SUBTRACT,
-    UNPACK,
-    PACK,
-    ORDER_MULTIPLY_ADD,
-    ORDER_PACK
-  }
-
   static final LimbLayout ACTIVE = JvmOptions.VECTOR_LENGTH >= 8 ? INTEGER : FLOATING;
 
   /** The exponent of the Montgomery radix R. */

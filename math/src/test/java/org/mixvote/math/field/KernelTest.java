@@ -10,7 +10,6 @@ import java.util.function.IntFunction;
 import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
 import net.jqwik.api.PropertyDefaults;
-import org.mixvote.math.field.LimbLayout.Operation;
 
 /** Checks both twins of each kernel against BigInteger, up to the bounds of each layout. */
 @PropertyDefaults(tries = 100)
