@@ -16,6 +16,7 @@ import org.mixvote.rehearsal.ElectionDay;
 import org.mixvote.rehearsal.check.RehearsalReport;
 import org.mixvote.rehearsal.cluster.ClusterDirectory;
 import org.mixvote.rehearsal.cluster.ClusterSizing;
+import org.mixvote.rehearsal.cluster.CompilerDirectives;
 import org.mixvote.rehearsal.cluster.JavaCommand;
 import org.mixvote.rehearsal.cluster.LocalDeployment;
 import org.mixvote.rehearsal.cluster.RemoteDeployment;
@@ -142,6 +143,7 @@ final class RehearsalOptions {
       ClusterSizing sizing,
       Progress progress)
       throws IOException {
+    CompilerDirectives.restrictForShortRun(sizing);
     return new LocalDeployment(
         election,
         directory,

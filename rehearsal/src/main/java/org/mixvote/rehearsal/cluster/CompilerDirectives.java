@@ -8,7 +8,7 @@ import javax.management.JMException;
 import javax.management.ObjectName;
 
 /** Steers the JIT compiler of the launcher, which learns the cluster's size only once it runs. */
-final class CompilerDirectives {
+public final class CompilerDirectives {
   private static final String ARITHMETIC_ONLY =
       """
       [{match: ["org/mixvote/math/*.*", "sun/security/provider/*.*"], c2: {Exclude: false}},
@@ -17,8 +17,14 @@ final class CompilerDirectives {
 
   private CompilerDirectives() {}
 
-  /** Reserves the optimizing compiler for arithmetic and hashes (journal/rehearsal-start-up.md). */
-  static void restrictOptimizingCompiler() throws IOException {
+  /**
+   * For a short run, reserves this whole process's optimizing compiler for arithmetic and hashes
+   * (journal/rehearsal-start-up.md).
+   */
+  public static void restrictForShortRun(ClusterSizing sizing) throws IOException {
+    if (!sizing.isShortRun()) {
+      return;
+    }
     Path file = Files.writeString(Files.createTempFile("mixvote-", ".json"), ARITHMETIC_ONLY);
     try {
       ManagementFactory.getPlatformMBeanServer()

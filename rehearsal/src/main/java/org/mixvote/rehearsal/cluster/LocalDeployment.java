@@ -23,9 +23,6 @@ public final class LocalDeployment implements Deployment, AutoCloseable {
       Progress progress)
       throws IOException {
     this.election = election;
-    if (sizing.isShortRun()) {
-      CompilerDirectives.restrictOptimizingCompiler();
-    }
     ports = LoopbackPorts.reserveBlock();
     try {
       addresses = ports.allocateAddresses(sizing.replicaCount(), sizing.mixerCount());

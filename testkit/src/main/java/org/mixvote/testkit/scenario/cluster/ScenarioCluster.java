@@ -18,6 +18,7 @@ import org.mixvote.election.participant.Role;
 import org.mixvote.election.participant.TrusteeId;
 import org.mixvote.rehearsal.cluster.ClusterDirectory;
 import org.mixvote.rehearsal.cluster.ClusterSizing;
+import org.mixvote.rehearsal.cluster.CompilerDirectives;
 import org.mixvote.rehearsal.cluster.LocalDeployment;
 import org.mixvote.rehearsal.cluster.NodeLauncher;
 import org.mixvote.rehearsal.control.Progress;
@@ -73,6 +74,7 @@ public final class ScenarioCluster implements FaultTarget, AutoCloseable {
             return network.routeAddresses(node, addresses);
           }
         };
+    CompilerDirectives.restrictForShortRun(sizing);
     deployment = new LocalDeployment(election, directory, sizing, launcher, progress);
     observer =
         new ClusterObserver(
