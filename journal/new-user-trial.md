@@ -49,5 +49,5 @@ thread just as picocli stored `System.err`. The tests ran these commands in proc
 
 - Commands that use the Vector API print the JVM's incubator warning. The manual explains it.
 - The public page's percentages include blank answers (81.8% yes), and the certificate's exclude them (90%), as its heading says.
-- In a terminal, `vote` casts the ballot after the last answer, without a review step.
+- In a terminal, `vote` cast the ballot after the last answer. It has since gained a review step.
 - Voter numbers start at 0.

@@ -8,6 +8,7 @@ import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
+import org.mixvote.cli.Terminals;
 import org.mixvote.cli.UsageException;
 import org.mixvote.common.MalformedDataException;
 import org.mixvote.election.participant.KeyFile;
@@ -83,9 +84,7 @@ public final class SecretInput {
   }
 
   private static Console requireTerminal(String errorMessage) {
-    return Optional.ofNullable(System.console())
-        .filter(Console::isTerminal)
-        .orElseThrow(() -> new UsageException(errorMessage));
+    return Terminals.findTerminal().orElseThrow(() -> new UsageException(errorMessage));
   }
 
   private static Passphrase promptForPassphrase(Console terminal, String prompt)

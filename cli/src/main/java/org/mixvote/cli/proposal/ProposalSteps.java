@@ -5,7 +5,6 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import java.util.concurrent.Callable;
 import org.mixvote.administration.proposal.Proposal;
 import org.mixvote.administration.proposal.ProposalClient;
@@ -15,6 +14,7 @@ import org.mixvote.cli.ExitStatus;
 import org.mixvote.cli.ManifestOptions;
 import org.mixvote.cli.OutputFiles;
 import org.mixvote.cli.OutputOptions;
+import org.mixvote.cli.Terminals;
 import org.mixvote.cli.UsageException;
 import org.mixvote.cli.key.KeyOptions;
 import org.mixvote.client.voting.VoterClient;
@@ -133,8 +133,7 @@ final class ProposalSteps {
         return;
       }
       Console console =
-          Optional.ofNullable(System.console())
-              .filter(Console::isTerminal)
+          Terminals.findTerminal()
               .orElseThrow(
                   () ->
                       new UsageException(

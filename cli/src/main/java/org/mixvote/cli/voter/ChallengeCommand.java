@@ -3,14 +3,12 @@ package org.mixvote.cli.voter;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Locale;
 import java.util.Objects;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
 import org.mixvote.cli.BoardOptions;
 import org.mixvote.cli.ExitStatus;
 import org.mixvote.cli.OutputOptions;
-import org.mixvote.crypto.ballot.AnswerCodec;
 import org.mixvote.crypto.ballot.BallotContext;
 import org.mixvote.crypto.ballot.BallotOpening;
 import org.mixvote.election.manifest.Choice;
@@ -30,6 +28,7 @@ public final class ChallengeCommand implements Callable<Integer> {
   record ChallengeResult(String fingerprint, List<OpenedAnswer> answers) {}
 
   @Mixin BoardOptions board;
+  @Mixin BallotText ballotText;
   @Mixin OutputOptions output;
 
   @Override
@@ -49,23 +48,22 @@ public final class ChallengeCommand implements Callable<Integer> {
   }
 
   private void printAnswers(List<Question> questions, List<Integer> answers, String fingerprint) {
-    String languageTag = Locale.getDefault().toLanguageTag();
     List<OpenedAnswer> openedAnswers = new ArrayList<>();
-    StringBuilder text = new StringBuilder("Ballot fingerprint: " + fingerprint + "\n\n");
     for (int index = 0; index < questions.size(); index++) {
       Question question = questions.get(index);
-      Choice choice =
-          answers.get(index) == AnswerCodec.BLANK
-              ? null
-              : question.choices().get(answers.get(index) - 1);
-      openedAnswers.add(new OpenedAnswer(question.id(), choice == null ? null : choice.id()));
-      text.append(question.text().getText(languageTag))
-          .append("\n  ")
-          .append(choice == null ? "(blank)" : choice.text().getText(languageTag))
-          .append('\n');
+      openedAnswers.add(
+          new OpenedAnswer(
+              question.id(),
+              BallotText.findChoice(question, answers.get(index)).map(Choice::id).orElse(null)));
     }
-    text.append(
-        "\nIf the fingerprint or an answer differs from the voting page's, do not vote on that device.");
-    output.printResult(new ChallengeResult(fingerprint, openedAnswers), text.toString());
+    output.printResult(
+        new ChallengeResult(fingerprint, openedAnswers),
+        """
+        Ballot fingerprint: %s
+
+        %s
+        If the fingerprint or an answer differs from the voting page's, do not vote on that device.
+        """
+            .formatted(fingerprint, ballotText.formatAnswers(questions, answers)));
   }
 }

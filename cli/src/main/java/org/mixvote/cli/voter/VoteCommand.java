@@ -62,9 +62,7 @@ public final class VoteCommand implements Callable<Integer> {
       description = "An answer, for scripts. Other users of this computer can see arguments.")
   @Nullable List<String> givenAnswers;
 
-  @Option(names = "--language", paramLabel = "TAG", description = "The language of the questions.")
-  String languageTag = "en";
-
+  @Mixin BallotText ballotText;
   @Mixin OutputOptions output;
 
   @Override
@@ -96,10 +94,10 @@ public final class VoteCommand implements Callable<Integer> {
 
   private CastOutcome castNewBallot(
       Manifest manifest, VoterClient client, PendingBallotFile pending) throws IOException {
-    VoterInput input = new VoterInput(manifest);
+    VoterInput input = new VoterInput(manifest, LineInput.openSystemInput());
     List<VoterCode> codes = codesFile == null ? input.promptForCodes() : input.readCodes(codesFile);
     List<Integer> answers =
-        input.readAnswers(Objects.requireNonNullElse(givenAnswers, List.of()), languageTag);
+        input.readAnswers(Objects.requireNonNullElse(givenAnswers, List.of()), ballotText);
     CredentialKey key = CredentialKey.derive(manifest.getNonce(), rollIndex, codes);
     return new VoterSession(client, rollIndex, key)
         .castVote(answers, board.getTimeout(), pending::writeBallot);

@@ -1,20 +1,12 @@
 package org.mixvote.cli.voter;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
-import java.io.BufferedReader;
-import java.io.Console;
 import java.io.IOException;
-import java.io.InputStreamReader;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import java.util.TreeMap;
 import java.util.function.Function;
-import java.util.stream.Collectors;
-import org.jspecify.annotations.Nullable;
 import org.mixvote.administration.input.CsvTable;
 import org.mixvote.administration.input.TextFiles;
 import org.mixvote.cli.UsageException;
@@ -31,20 +23,22 @@ final class VoterInput {
   private static final List<String> BLANK_ANSWERS = List.of("blank", "-");
 
   private final Manifest manifest;
-  private final @Nullable Console console =
-      Optional.ofNullable(System.console()).filter(Console::isTerminal).orElse(null);
-  private final BufferedReader standardInput =
-      new BufferedReader(new InputStreamReader(System.in, UTF_8));
+  private final LineInput input;
 
-  VoterInput(Manifest manifest) {
+  VoterInput(Manifest manifest, LineInput input) {
     this.manifest = manifest;
+    this.input = input;
   }
 
   List<VoterCode> promptForCodes() throws IOException {
     List<VoterCode> codes = new ArrayList<>();
     for (Identity registrar : manifest.getRegistrars()) {
       codes.add(
-          promptForValue("Code from " + registrar.name(), /* isSecret= */ true, VoterCode::parse));
+          promptForValue(
+              /* introduction= */ "",
+              "Code from " + registrar.name(),
+              /* isSecret= */ true,
+              VoterCode::parse));
     }
     return codes;
   }
@@ -65,22 +59,47 @@ final class VoterInput {
         });
   }
 
-  /** Returns an answer to every question, and asks for those that {@code givenAnswers} lacks. */
-  List<Integer> readAnswers(List<String> givenAnswers, String languageTag) throws IOException {
-    Map<Integer, Integer> answersByQuestion = parseGivenAnswers(givenAnswers);
-    for (int index = 0; index < manifest.getQuestions().size(); index++) {
-      Question question = manifest.getQuestions().get(index);
-      if (!answersByQuestion.containsKey(index)) {
-        showQuestion(question, languageTag);
-        answersByQuestion.put(
-            index,
-            promptForValue(
-                "Answer to " + question.id(),
-                /* isSecret= */ false,
-                text -> parseAnswer(question, text)));
-      }
+  /**
+   * Returns an answer to every question, and asks for those that {@code givenAnswers} lacks. A
+   * person who typed an answer then confirms the ballot, or answers all questions again.
+   */
+  List<Integer> readAnswers(List<String> givenAnswers, BallotText text) throws IOException {
+    List<Integer> answers = promptForMissingAnswers(parseGivenAnswers(givenAnswers), text);
+    boolean needsReview = input.isInteractive() && givenAnswers.size() < answers.size();
+    while (needsReview && !confirmAnswers(text.formatAnswers(manifest.getQuestions(), answers))) {
+      answers = promptForMissingAnswers(Map.of(), text);
     }
-    return List.copyOf(answersByQuestion.values());
+    return answers;
+  }
+
+  private List<Integer> promptForMissingAnswers(
+      Map<Integer, Integer> answersByQuestion, BallotText text) throws IOException {
+    List<Integer> answers = new ArrayList<>();
+    for (Question question : manifest.getQuestions()) {
+      Integer givenAnswer = answersByQuestion.get(answers.size());
+      answers.add(
+          givenAnswer != null
+              ? givenAnswer
+              : promptForValue(
+                  "\n" + text.formatQuestion(question),
+                  "Answer to " + question.id(),
+                  /* isSecret= */ false,
+                  line -> parseAnswer(question, line)));
+    }
+    return answers;
+  }
+
+  private boolean confirmAnswers(String summary) throws IOException {
+    return promptForValue(
+        "\nYour ballot:\n" + summary,
+        "Type cast to cast it, or change to answer again",
+        /* isSecret= */ false,
+        line ->
+            switch (findIndex(List.of("cast", "change"), line)) {
+              case 0 -> true;
+              case 1 -> false;
+              default -> throw new MalformedDataException("expected cast or change");
+            });
   }
 
   private Map<Integer, Integer> parseGivenAnswers(List<String> givenAnswers) {
@@ -132,45 +151,26 @@ final class VoterInput {
             .indexOf(CsvTable.normalizeValue(text));
   }
 
-  private void showQuestion(Question question, String languageTag) {
-    if (console != null) {
-      String choices =
-          question.choices().stream()
-              .map(choice -> "  " + choice.id() + ": " + choice.text().getText(languageTag) + "\n")
-              .collect(Collectors.joining());
-      console.printf(
-          "%n%s%n%s  -: a blank answer%n", question.text().getText(languageTag), choices);
-    }
-  }
-
-  private <T> T promptForValue(String prompt, boolean isSecret, Function<String, T> parser)
+  /**
+   * Only a person sees {@code introduction}, and may correct a line that {@code parser} refuses.
+   */
+  private <T> T promptForValue(
+      String introduction, String prompt, boolean isSecret, Function<String, T> parser)
       throws IOException {
+    String prefix = input.isInteractive() ? introduction : "";
     while (true) {
-      String line = readLine(prompt, isSecret);
+      String line = input.readLine(prefix + prompt, isSecret);
       if (line == null) {
         throw new IOException("the input ended before the line \"" + prompt + "\"");
       }
       try {
         return parser.apply(line);
       } catch (MalformedDataException exception) {
-        if (console == null) {
+        if (!input.isInteractive()) {
           throw new MalformedDataException(prompt + ": " + exception.getMessage(), exception);
         }
-        console.printf("%s%n", exception.getMessage());
+        prefix = exception.getMessage() + "\n";
       }
     }
-  }
-
-  private @Nullable String readLine(String prompt, boolean isSecret) throws IOException {
-    if (console == null) {
-      // The JDK offers no console once standard output is redirected, even if a person is typing.
-      System.err.println(prompt + ":");
-      return standardInput.readLine();
-    }
-    if (!isSecret) {
-      return console.readLine("%s: ", prompt);
-    }
-    char[] secret = console.readPassword("%s: ", prompt);
-    return secret == null ? null : new String(secret);
   }
 }
