@@ -10,9 +10,7 @@ points. For a trustee with a shuffle, 5 full and 5 short multiplications become 
 multiplication is deferred until the next challenge is being hashed, which is sequential. If the sum fails, every proof
 is checked singly, which names the equation and more than doubles the time.
 
-The weights are secret random scalars, not hashes. Each is drawn after the log has fixed the blobs, so a false equation
-cancels with probability 1/q, and no prover can try them offline. Valid proofs pass under any weights, and replicas
-never use the batch for a verdict, so honest nodes still agree.
+The weights were secret random scalars at first, and are now hashed: see [batching-weights.md](batching-weights.md).
 
 **Gain.** Two audits of each version ran at once, on 8 AVX2 vCPUs each, over one archive of 4,000,000 ballots and 40
 mixers. The 700 s timeout, chosen for AVX-512, stopped all four. Of 82,405 chunks, the old version had read 61,991 and
@@ -64,7 +62,7 @@ probably because vCPUs share cores and caches.
 
 ## Following and resuming
 
-A batch proves nothing until it ends, and its secret weights must not reach a disk. So the state file holds only finished
+A batch proves nothing until it ends. So the state file holds only finished
 batches. Ending one costs three more full multiplications (the generators and the last list), an estimated third of a trustee's
 work; batches of 8 trustees therefore add about 4%, and an interruption loses at most one batch. Without a state file there is
 one batch. A follower verifies whatever was decided since its last pass, so its batches grow when it lags.

@@ -61,10 +61,9 @@ extreme in each radix, against Bouncy Castle and `BigInteger`.
 
 ## Differences that remain
 
-- The batched and deferred paths and the TypeScript verifier add equations under secret random weights, where the design says
-  hashed ones. A prover can predict neither, and the weights that are part of a proof are hashed.
-- A shuffle's nonces enter a variable-time MSM, and its permutation indexes memory. Work on key shares has no secret-dependent
-  branch. The design excludes code on a mixer's own hardware.
+- The batched and deferred paths and the TypeScript verifier used secret random weights, where the design says hashed ones.
+  All are hashed now, and only the deferred path also hashes a secret salt. A shuffle's nonces still enter a variable-time
+  MSM. [batching-weights.md](batching-weights.md) has both arguments.
 - A backup and an adopted disk are trusted like the node's own disk: their checksums are not keyed.
 - Entries bind the election id but not the log's first entry. A second board under the same manifest would accept
   trustees' entries from the first, so a rerun needs a new manifest. The runbook now says so; nothing enforces it.

@@ -12,9 +12,9 @@ import {
   SCALAR_FIELD,
   tryDecodePoint,
 } from "../src/protocol/group";
-import { areSatisfied } from "../src/verifier/math/equations";
 import { sumTerms, zipTerms } from "../src/verifier/math/multiplication";
 import { BASE_FIELD, tryDecompressPoint } from "../src/verifier/math/points";
+import { areSatisfied, deriveWeights, type Equation } from "../src/verifier/proofs/equations";
 import { applyKeepList } from "../src/verifier/proofs/shuffle";
 import { isSignedBy } from "../src/verifier/signatures";
 
@@ -61,6 +61,36 @@ test("two false equations do not cancel in a batch", () => {
     true,
   );
   assert.equal(areSatisfied([[[1n, GENERATOR]], [[-1n, GENERATOR]]]), false);
+});
+
+/** Returns equations whose sums are `errors[index]·G`. */
+function buildEquations(errors: bigint[]): Equation[] {
+  return errors.map((error, index) => [
+    [1n, multiplyGenerator(deriveScalar(index))],
+    [error - deriveScalar(index), GENERATOR],
+  ]);
+}
+
+test("every weight depends on every scalar and point of the batch", () => {
+  const equations = buildEquations([0n, 0n, 0n]);
+  const weights = deriveWeights(equations);
+  assert.deepEqual(deriveWeights(buildEquations([0n, 0n, 0n])), weights);
+  for (const [index, equation] of equations.entries()) {
+    for (const [termIndex, [scalar, point]] of equation.entries()) {
+      const points = [point, point.negate(), point.subtract(point)];
+      for (const term of zipTerms([scalar + 1n, scalar, scalar], points)) {
+        const altered = deriveWeights(equations.with(index, equation.with(termIndex, term)));
+        assert.equal(new Set([...weights, ...altered]).size, 2 * equations.length);
+      }
+    }
+  }
+});
+
+test("errors that cancel under the weights of another batch are rejected", () => {
+  const equations = buildEquations([0n, 0n]);
+  const [firstWeight, secondWeight] = deriveWeights(equations);
+  assert.equal(areSatisfied(equations), true);
+  assert.equal(areSatisfied(buildEquations([secondWeight!, -firstWeight!])), false);
 });
 
 test("decompresses exactly the canonical encodings", () => {

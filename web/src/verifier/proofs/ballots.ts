@@ -1,8 +1,8 @@
 /** The cryptographic checks of ballots: docs/specification/ballots.md. */
 import { ByteReader, computeHash, encodeLabel, requireCheck } from "../../protocol/encoding";
 import { type Failure, findFailure, runAsCheck } from "../failure";
-import { type Equation, requireEquation, requireEquations } from "../math/equations";
 import { readPoint } from "../math/points";
+import { type Equation, requireEquation, requireEquations } from "./equations";
 import { buildSchnorrEquation, readSchnorrProof } from "./sigma";
 
 /** `ballot` is the 265 bytes after the entry's type and version. */

@@ -2,9 +2,9 @@
 import { type ByteReader, computeHash, encodeLabel } from "../../protocol/encoding";
 import { GENERATOR as G, readScalar, reduceToScalar, SCALAR_FIELD } from "../../protocol/group";
 import { runAsCheck } from "../failure";
-import { type Equation, requireEquation, requireEquations } from "../math/equations";
 import { sumPoints, sumTerms, zipTerms } from "../math/multiplication";
 import { decodeRecords, decodeValue, readPoint } from "../math/points";
+import { type Equation, requireEquation, requireEquations } from "./equations";
 import { computeRho, deriveExponents, deriveGenerators, queryOracle } from "./oracle";
 import { buildSchnorrEquation, readSchnorrProof } from "./sigma";
 

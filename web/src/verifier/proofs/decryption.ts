@@ -9,9 +9,9 @@ import {
 import { type Point, SCALAR_FIELD } from "../../protocol/group";
 import type { Role } from "../election";
 import { type Failure, findFailure, runAsCheck } from "../failure";
-import { areSatisfied, requireEquation, requireEquations } from "../math/equations";
 import { sumTerms, type Term, zipTerms } from "../math/multiplication";
 import { decodeCiphertexts, decodeRecords, decodeValue, readPoint } from "../math/points";
+import { areSatisfied, requireEquation, requireEquations } from "./equations";
 import { deriveExponents } from "./oracle";
 import { buildChaumPedersenEquations, readChaumPedersenProof } from "./sigma";
 

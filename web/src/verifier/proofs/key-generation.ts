@@ -16,8 +16,8 @@ import {
   reduceToScalar,
 } from "../../protocol/group";
 import type { Trustee } from "../election";
-import { areSatisfied, requireEquation, requireEquations } from "../math/equations";
 import { readPoint } from "../math/points";
+import { areSatisfied, requireEquation, requireEquations } from "./equations";
 import {
   buildChaumPedersenEquations,
   buildSchnorrEquation,

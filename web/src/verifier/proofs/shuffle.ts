@@ -2,9 +2,9 @@
 import { type ByteReader, requireCheck } from "../../protocol/encoding";
 import { GENERATOR as G, type Point, readScalar, reduceToScalar } from "../../protocol/group";
 import { runAsCheck } from "../failure";
-import { requireEquation } from "../math/equations";
 import { sumTerms, zipTerms } from "../math/multiplication";
 import { decodeCiphertexts, decodeRecords, decodeValue, readPoint } from "../math/points";
+import { requireEquation } from "./equations";
 import { computeRho, deriveExponents, deriveGenerators, queryOracle } from "./oracle";
 
 export interface ShuffleInput {

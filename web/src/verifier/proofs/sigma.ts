@@ -7,8 +7,8 @@ import {
   readScalar,
   reduceToScalar,
 } from "../../protocol/group";
-import type { Equation } from "../math/equations";
 import { readPoint } from "../math/points";
+import type { Equation } from "./equations";
 
 export interface SigmaProof {
   commitments: Point[];

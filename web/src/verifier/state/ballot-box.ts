@@ -13,7 +13,7 @@ import { encodePoint, POINT_BYTE_COUNT } from "../../protocol/group";
 import { readHexHash } from "../board/blobs";
 import { type Election, isSignedByRegistrar } from "../election";
 import { runAsCheck } from "../failure";
-import { requireEquation } from "../math/equations";
+import { requireEquation } from "../proofs/equations";
 import { sumPoints } from "../math/multiplication";
 import { readPoint } from "../math/points";
 import { buildSchnorrEquation, readSchnorrProof } from "../proofs/sigma";

@@ -49,7 +49,7 @@ public final class TypedCode {
             .replace('L', '1')
             .replace('U', 'V');
     for (int index = 0; index < symbols.length(); index++) {
-      if (ALPHABET.indexOf(symbols.charAt(index)) < 0) {
+      if (!isInAlphabet(symbols.charAt(index))) {
         throw new MalformedDataException(
             "character " + (index + 1) + " of the code is not a digit or a letter from A to Z");
       }
@@ -69,5 +69,14 @@ public final class TypedCode {
           .append(symbols, start, Math.min(symbols.length(), start + GROUP_LENGTH));
     }
     return text.toString();
+  }
+
+  /** Compares with the whole alphabet, because an early exit would branch on a secret symbol. */
+  private static boolean isInAlphabet(char symbol) {
+    int signs = 0;
+    for (int index = 0; index < ALPHABET.length(); index++) {
+      signs |= (ALPHABET.charAt(index) ^ symbol) - 1;
+    }
+    return signs < 0;
   }
 }

@@ -1,7 +1,6 @@
 package org.mixvote.math;
 
 import java.util.Arrays;
-import java.util.BitSet;
 import java.util.List;
 import java.util.Objects;
 import org.mixvote.math.field.Modulus;
@@ -85,26 +84,16 @@ public abstract sealed class PackedArray<A extends PackedArray<A>> permits Scala
   public final A scatter(int[] permutation) {
     requireSize("permutation", permutation.length);
     int[] inverse = new int[size];
-    BitSet targets = new BitSet(size);
+    Arrays.fill(inverse, -1);
     for (int index = 0; index < size; index++) {
       inverse[permutation[index]] = index;
-      targets.set(permutation[index]);
     }
-    if (targets.cardinality() != size) {
-      throw new IllegalArgumentException("permutation omits index " + targets.nextClearBit(0));
+    for (int index = 0; index < size; index++) {
+      if (inverse[index] < 0) {
+        throw new IllegalArgumentException("permutation omits index " + index);
+      }
     }
     return gather(inverse);
-  }
-
-  /** Compares the elements, in variable time. */
-  public final boolean contentEquals(A other) {
-    return Arrays.equals(
-        words,
-        getOffset(0),
-        getOffset(size),
-        other.words,
-        other.getOffset(0),
-        other.getOffset(other.size()));
   }
 
   abstract A createView(long[] words, int firstIndex, int size);

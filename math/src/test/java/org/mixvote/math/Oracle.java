@@ -55,6 +55,10 @@ final class Oracle {
     return ScalarArray.concatenate(List.of(padding, scalars, padding)).slice(3, scalars.size() + 3);
   }
 
+  static List<Point> listPoints(PointArray points) {
+    return IntStream.range(0, points.size()).mapToObj(points::get).toList();
+  }
+
   static void assertLogarithm(Point actual, BigInteger expected) {
     assertThat(actual).hasToString(HexFormat.of().formatHex(encode(multiplyGenerator(expected))));
     assertThat(actual).isEqualTo(toPoint(expected));

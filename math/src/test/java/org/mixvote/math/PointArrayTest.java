@@ -123,8 +123,7 @@ class PointArrayTest {
     int[] permutation = {2, 0, 1};
     PointArray gathered = points.gather(permutation);
     assertLogarithms(gathered, generateValues(3, i -> BigInteger.valueOf(permutation[i])));
-    assertThat(gathered.contentEquals(points)).isFalse();
-    assertThat(gathered.scatter(permutation).contentEquals(points)).isTrue();
+    assertLogarithms(gathered.scatter(permutation), generateValues(3, BigInteger::valueOf));
   }
 
   @Test

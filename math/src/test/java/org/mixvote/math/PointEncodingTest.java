@@ -93,7 +93,7 @@ class PointEncodingTest {
       expected.set(index, Point.IDENTITY);
     }
     assertThat(points.tryDecode(source, 0, 33).stream()).containsExactly(31, 599);
-    assertThat(points.contentEquals(expected)).isTrue();
+    assertThat(Oracle.listPoints(points)).isEqualTo(Oracle.listPoints(expected));
     assertThatThrownBy(() -> points.decode(source, 0, 33))
         .isInstanceOf(MalformedDataException.class)
         .hasMessageContaining("point at index 1031 is not a canonical encoding");
@@ -133,10 +133,8 @@ class PointEncodingTest {
           .ifPresent(point -> expected.add(Point.decodeAffine(point.getEncoded(false), 1, 33)));
     }
     assertThat(expected).hasSizeBetween(50, 250);
-    assertThat(
-            PointArray.liftCandidates(source, 2, 300, bitCount)
-                .contentEquals(PointArray.of(expected)))
-        .isTrue();
+    assertThat(Oracle.listPoints(PointArray.liftCandidates(source, 2, 300, bitCount)))
+        .isEqualTo(expected);
   }
 
   private static Optional<ECPoint> liftX(BigInteger x) {

@@ -7,6 +7,7 @@ import org.mixvote.common.ByteWriter;
 import org.mixvote.common.Hash;
 import org.mixvote.common.MalformedDataException;
 import org.mixvote.common.VerificationException;
+import org.mixvote.crypto.records.RecordCodec;
 import org.mixvote.crypto.schnorr.Challenge;
 import org.mixvote.crypto.schnorr.SchnorrProof;
 import org.mixvote.math.FixedBaseTable;
@@ -44,7 +45,8 @@ public final class RollPart {
             secrets.set(rollIndex, codes.apply(rollIndex).deriveKeyPart(electionNonce, rollIndex));
           }
         });
-    byte[] publicKeys = encodeKeys(FixedBaseTable.forGenerator(rollSize).multiply(secrets));
+    byte[] publicKeys =
+        RecordCodec.compressPoints(FixedBaseTable.forGenerator(rollSize).multiply(secrets));
     Hash statement = hashStatement(electionNonce, registrarIndex, publicKeys);
     Scalar combinedSecret = secrets.innerProduct(Challenge.deriveWeights(statement, rollSize));
     return new RollPart(publicKeys, SchnorrProof.prove(statement, combinedSecret));
@@ -64,7 +66,7 @@ public final class RollPart {
       roll.addInPlace(part.decodeVerifiedKeys(electionNonce, registrarIndex));
     }
     requireNoIdentity(roll, "the roll");
-    return encodeKeys(roll);
+    return RecordCodec.compressPoints(roll);
   }
 
   public int getSize() {
@@ -107,12 +109,6 @@ public final class RollPart {
             "roll.identity_key", source + " has the identity at roll index " + rollIndex);
       }
     }
-  }
-
-  private static byte[] encodeKeys(PointArray keys) {
-    byte[] bytes = new byte[Math.multiplyExact(keys.size(), Point.BYTE_COUNT)];
-    keys.encode(bytes, 0, Point.BYTE_COUNT);
-    return bytes;
   }
 
   private static Hash hashStatement(Hash electionNonce, int registrarIndex, byte[] publicKeys) {

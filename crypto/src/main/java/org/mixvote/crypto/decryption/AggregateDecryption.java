@@ -6,9 +6,8 @@ import org.mixvote.common.ByteWriter;
 import org.mixvote.common.Hash;
 import org.mixvote.common.VerificationException;
 import org.mixvote.crypto.elgamal.CiphertextList;
+import org.mixvote.crypto.schnorr.Challenge;
 import org.mixvote.crypto.schnorr.ChaumPedersenProof;
-import org.mixvote.crypto.verificatum.ProtocolParameters;
-import org.mixvote.crypto.verificatum.PseudoRandomGenerator;
 import org.mixvote.math.MultiScalarMultiplication;
 import org.mixvote.math.Point;
 import org.mixvote.math.PointArray;
@@ -75,9 +74,7 @@ public final class AggregateDecryption {
   }
 
   private Point sumWeighted(PointArray points) {
-    ScalarArray weights =
-        new PseudoRandomGenerator(seed)
-            .drawScalars(0, points.size(), ProtocolParameters.ELECTION_EXPONENT_BIT_COUNT);
+    ScalarArray weights = Challenge.deriveWeights(seed, points.size());
     return MultiScalarMultiplication.compute(points, weights);
   }
 

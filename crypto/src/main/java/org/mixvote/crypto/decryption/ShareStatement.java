@@ -3,8 +3,7 @@ package org.mixvote.crypto.decryption;
 import org.mixvote.common.ByteWriter;
 import org.mixvote.common.Hash;
 import org.mixvote.crypto.records.IndexRange;
-import org.mixvote.crypto.verificatum.ProtocolParameters;
-import org.mixvote.crypto.verificatum.PseudoRandomGenerator;
+import org.mixvote.crypto.schnorr.Challenge;
 import org.mixvote.math.Point;
 import org.mixvote.math.ScalarArray;
 
@@ -22,7 +21,6 @@ record ShareStatement(Hash hash) {
   }
 
   ScalarArray deriveWeights(IndexRange range) {
-    return new PseudoRandomGenerator(hash)
-        .drawScalars(range.from(), range.size(), ProtocolParameters.ELECTION_EXPONENT_BIT_COUNT);
+    return Challenge.deriveWeights(hash, range);
   }
 }

@@ -1,6 +1,5 @@
 package org.mixvote.crypto.decryption;
 
-import java.security.MessageDigest;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -37,7 +36,7 @@ public final class ThresholdDecryption {
 
   ThresholdDecryption(CiphertextList ciphertexts, int segmentSize) {
     this.ciphertexts = ciphertexts;
-    this.listHash = hashRecords(ciphertexts.toRecords());
+    this.listHash = RecordCodec.hashRecords(ciphertexts.toRecords());
     this.segments = IndexRange.split(ciphertexts.size(), segmentSize);
   }
 
@@ -77,7 +76,7 @@ public final class ThresholdDecryption {
   }
 
   ProvenShare proveShare(Hash authorContext, Scalar keyShare, RecordSource share) {
-    Hash shareHash = hashRecords(share);
+    Hash shareHash = RecordCodec.hashRecords(share);
     ShareStatement statement =
         ShareStatement.of(authorContext, Point.multiplyGenerator(keyShare), listHash, shareHash);
     ScalarArray weights = statement.deriveWeights(new IndexRange(0, ciphertexts.size()));
@@ -108,13 +107,5 @@ public final class ThresholdDecryption {
       readers.get(index).findDefect().ifPresent(defect -> defects.put(share, defect));
     }
     return defects;
-  }
-
-  static Hash hashRecords(RecordSource source) {
-    MessageDigest digest = Hash.createDigest();
-    for (IndexRange batch : IndexRange.splitIntoBatches(source.getRecordCount())) {
-      digest.update(source.readRecords(batch.from(), batch.size()));
-    }
-    return Hash.fromBytes(digest.digest());
   }
 }

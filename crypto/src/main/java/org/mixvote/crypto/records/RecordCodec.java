@@ -1,5 +1,7 @@
 package org.mixvote.crypto.records;
 
+import java.security.MessageDigest;
+import org.mixvote.common.Hash;
 import org.mixvote.math.Point;
 import org.mixvote.math.PointArray;
 import org.mixvote.math.Scalar;
@@ -28,9 +30,18 @@ public final class RecordCodec {
   }
 
   public static byte[] compressPoints(PointArray points) {
-    byte[] records = new byte[points.size() * Point.BYTE_COUNT];
+    byte[] records = new byte[Math.multiplyExact(points.size(), Point.BYTE_COUNT)];
     points.encode(records, 0, Point.BYTE_COUNT);
     return records;
+  }
+
+  /** Returns SHA-256 of the concatenated records. */
+  public static Hash hashRecords(RecordSource source) {
+    MessageDigest digest = Hash.createDigest();
+    for (IndexRange batch : IndexRange.splitIntoBatches(source.getRecordCount())) {
+      digest.update(source.readRecords(batch.from(), batch.size()));
+    }
+    return Hash.fromBytes(digest.digest());
   }
 
   public static PointArray decodePoints(RecordSource source) {

@@ -3,6 +3,7 @@ package org.mixvote.crypto.records;
 import java.util.Arrays;
 import java.util.Objects;
 import java.util.function.BiConsumer;
+import org.mixvote.common.Hash;
 import org.mixvote.math.Parallelism;
 
 /**
@@ -28,6 +29,14 @@ public interface RecordSource {
    *     validity
    */
   byte[] readRecords(int firstIndex, int count);
+
+  /**
+   * Returns a collision-resistant hash of all records. A source that checks its reads against a
+   * known hash returns that one without reading, so results are comparable within one kind only.
+   */
+  default Hash computeContentHash() {
+    return RecordCodec.hashRecords(this);
+  }
 
   /**
    * Passes {@code count} records to {@code decoder} in batches and in order, with ranges relative

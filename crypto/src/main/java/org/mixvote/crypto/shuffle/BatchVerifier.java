@@ -1,13 +1,11 @@
 package org.mixvote.crypto.shuffle;
 
 import java.util.List;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.mixvote.common.Hash;
 import org.mixvote.crypto.elgamal.CiphertextList;
 import org.mixvote.crypto.records.IndexRange;
 import org.mixvote.crypto.records.RecordCodec;
-import org.mixvote.crypto.secret.SecretSeed;
 import org.mixvote.math.MultiScalarMultiplication;
 import org.mixvote.math.Parallelism;
 import org.mixvote.math.Point;
@@ -18,10 +16,9 @@ import org.mixvote.math.ScalarArray;
 /**
  * Verifies many commitments and a chain of shuffles at once, without telling which one is false.
  *
- * <p>Equations that share points are added under secret random weights, so each generator,
- * commitment and list enters one multi-scalar multiplication. A false equation leaves a sum of zero
- * with probability 1/q. Only the newest commitment and two lists stay in memory. Not thread-safe;
- * after an exception, the batch must be discarded.
+ * <p>Equations that share points are added under the weights of a {@link WeightChain}, so each
+ * generator, commitment and list enters one multi-scalar multiplication. Only the newest commitment
+ * and two lists stay in memory. Not thread-safe; after an exception, the batch must be discarded.
  */
 public final class BatchVerifier {
   private record ListTerms(CiphertextList list, ScalarArray coefficients) {}
@@ -40,9 +37,8 @@ public final class BatchVerifier {
   /** The newest output, to whose coefficients the next shuffle adds. */
   private @Nullable ListTerms outputTerms;
 
-  private Point openingSum = Point.IDENTITY;
-  private Point firstPointSum = Point.IDENTITY;
-  private Point secondPointSum = Point.IDENTITY;
+  private WeightChain weightChain = WeightChain.EMPTY;
+  private ProofSums sums = ProofSums.ZERO;
 
   public BatchVerifier(ShuffleSession session) {
     this.session = session;
@@ -92,10 +88,14 @@ public final class BatchVerifier {
             shuffle.output());
     multiplyDeferredTerms();
 
-    Scalar weight = drawWeight();
-    ScalarArray replyCoefficients = verifier.decodeReply(shuffle.reply()).multiply(weight.negate());
+    ScalarArray replyCoefficients = verifier.decodeReply(shuffle.reply());
+    Scalar v = verifier.computeChallenge(shuffle.proof());
+    weightChain =
+        weightChain.appendShuffle(v, shuffle.reply().computeContentHash(), shuffle.proof());
+    Scalar weight = weightChain.deriveWeight();
+    replyCoefficients = replyCoefficients.multiply(weight.negate());
     addCoefficients(generatorCoefficients, Scalar.ONE, replyCoefficients);
-    Scalar exponentFactor = weight.multiply(verifier.computeChallenge(shuffle.proof()));
+    Scalar exponentFactor = weight.multiply(v);
     ScalarArray e = verifier.deriveExponents();
     inputTerms =
         outputTerms != null
@@ -105,7 +105,7 @@ public final class BatchVerifier {
     outputTerms = new ListTerms(verifier.getOutput(), replyCoefficients);
     addCoefficients(commitment.coefficients(), exponentFactor, keepList.expandScalars(e));
     multiplyCommitment(commitment);
-    addProofPoints(shuffle.proof(), transcript.publicKey(), weight);
+    sums = sums.add(shuffle.proof().computeConstantTerms(transcript.publicKey()).multiply(weight));
     return verifier.getOutput();
   }
 
@@ -113,10 +113,9 @@ public final class BatchVerifier {
   public boolean checkEquations() {
     multiplyDeferredTerms();
     multiplyList(outputTerms);
-    Point generatorSum =
-        MultiScalarMultiplication.compute(session.getGenerators(), generatorCoefficients);
-    return Stream.of(openingSum.add(generatorSum), firstPointSum, secondPointSum)
-        .allMatch(Point::isIdentity);
+    addOpeningTerm(
+        MultiScalarMultiplication.compute(session.getGenerators(), generatorCoefficients));
+    return sums.equals(ProofSums.ZERO);
   }
 
   /** Adds {@link Equation#POSC_OPENING}, apart from the returned terms, and verifies the rest. */
@@ -126,25 +125,17 @@ public final class BatchVerifier {
     CommitmentVerifier.DerivedValues values = verifier.deriveValues();
     verifier.verifyPermutation(values);
     verifier.verifyAuthorship(values, authorContext);
-    Scalar weight = drawWeight();
+    CommitmentProof proof = published.proof();
+    weightChain = weightChain.appendCommitment(verifier.hashLists(), proof);
+    Scalar weight = weightChain.deriveWeight();
     addCoefficients(generatorCoefficients, weight.negate(), verifier.getReply());
-    addOpeningPoints(published.proof().aPrime(), published.proof().kA(), weight);
+    addOpeningTerm(proof.aPrime().subtract(Point.multiplyGenerator(proof.kA())).multiply(weight));
     return new CommitmentTerms(
         verifier.getCommitment(), values.e().multiply(weight.multiply(values.v())));
   }
 
-  private void addOpeningPoints(Point aPrime, Scalar kA, Scalar weight) {
-    openingSum = openingSum.add(aPrime.subtract(Point.multiplyGenerator(kA)).multiply(weight));
-  }
-
-  private void addProofPoints(ShuffleProof proof, Point publicKey, Scalar weight) {
-    addOpeningPoints(proof.aPrime(), proof.kA(), weight);
-    firstPointSum =
-        firstPointSum.add(
-            proof.bPrime().first().add(Point.multiplyGenerator(proof.kB())).multiply(weight));
-    secondPointSum =
-        secondPointSum.add(
-            proof.bPrime().second().add(publicKey.multiply(proof.kB())).multiply(weight));
+  private void addOpeningTerm(Point term) {
+    sums = sums.add(ProofSums.ofOpening(term));
   }
 
   private void multiplyDeferredTerms() {
@@ -157,16 +148,12 @@ public final class BatchVerifier {
   }
 
   private void multiplyCommitment(CommitmentTerms terms) {
-    openingSum = openingSum.add(MultiScalarMultiplication.compute(terms.u(), terms.coefficients()));
+    addOpeningTerm(MultiScalarMultiplication.compute(terms.u(), terms.coefficients()));
   }
 
   private void multiplyList(@Nullable ListTerms terms) {
     if (terms != null) {
-      List<Point> sums =
-          MultiScalarMultiplication.computeAll(
-              List.of(terms.list().first(), terms.list().second()), terms.coefficients());
-      firstPointSum = firstPointSum.add(sums.get(0));
-      secondPointSum = secondPointSum.add(sums.get(1));
+      sums = sums.add(ProofSums.compute(terms.list(), terms.coefficients()));
     }
   }
 
@@ -179,9 +166,5 @@ public final class BatchVerifier {
           ScalarArray sums = batches.get(index).slice(target);
           sums.copyFrom(sums.addScaled(factor, batches.get(index).slice(addends)));
         });
-  }
-
-  private static Scalar drawWeight() {
-    return SecretSeed.generate().deriveScalar("batch-weight");
   }
 }

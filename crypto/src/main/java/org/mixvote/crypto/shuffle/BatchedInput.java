@@ -27,6 +27,7 @@ public record BatchedInput(Hash seed, Point a, Ciphertext b) {
       CiphertextList input,
       DeferredSums deferred) {
     ScalarArray exponents = session.deriveExponents(seed, input.size());
+    DeferredSums.Weighted weighted = deferred.applyWeight(() -> seed);
     Queue<ProofSums> segmentSums = new ConcurrentLinkedQueue<>();
     Segments.forEachSegment(
         Segments.splitList(input.size()),
@@ -34,13 +35,13 @@ public record BatchedInput(Hash seed, Point a, Ciphertext b) {
           ScalarArray e = segment.slice(exponents);
           CiphertextList list = input.slice(segment);
           segmentSums.add(
-              deferred
+              weighted
                   .addCoefficients(segment, DeferredSums.Coefficients::ofList, e)
                   .map(merged -> ProofSums.compute(segment.slice(u), e, list, merged))
                   .orElseGet(() -> ProofSums.compute(segment.slice(u), list, e)));
         });
     ProofSums sums = segmentSums.stream().reduce(ProofSums.ZERO, ProofSums::add);
-    ProofSums excess = deferred.getWeightedSums();
+    ProofSums excess = weighted.expectedSums();
     return new BatchedInput(
         seed,
         sums.opening(),

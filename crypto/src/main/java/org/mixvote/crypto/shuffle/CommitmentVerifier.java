@@ -61,6 +61,14 @@ public final class CommitmentVerifier {
     return lists.kE();
   }
 
+  /**
+   * Hashes {@code k_B} and {@code k_E}, and through {@code v} the statement and the other lists.
+   */
+  Hash hashLists() {
+    Scalar v = challenge.computeChallenge();
+    return weightPrefix.append(writer -> writer.writeScalar(v)).computeOutput();
+  }
+
   DerivedValues deriveValues() {
     Point c = u.sum().subtract(h.sum());
     ScalarArray e = session.deriveExponents(seed, u.size());
@@ -99,13 +107,12 @@ public final class CommitmentVerifier {
 
   /**
    * Checks the sum of the N0 chain equations under weights {@code z_i}, with the terms in each
-   * {@code B_i} collected. The weights hash every value in the equations, {@code B} and {@code B'}
-   * through {@code v}, so errors cannot be made to cancel and every node reaches the same verdict.
+   * {@code B_i} collected. The weights hash every value in the equations, so errors cannot be made
+   * to cancel and every node reaches the same verdict.
    */
   private void verifyChain(Scalar v) {
     int size = u.size();
-    Hash weightSeed = weightPrefix.append(writer -> writer.writeScalar(v)).computeOutput();
-    ScalarArray z = session.deriveExponents(weightSeed, size);
+    ScalarArray z = session.deriveExponents(hashLists(), size);
     ScalarArray weightedReplies = z.multiply(lists.kE());
     // B_i has the coefficient z_(i+1)·k_E,(i+1) - v·z_i on the right side.
     ScalarArray coefficients =

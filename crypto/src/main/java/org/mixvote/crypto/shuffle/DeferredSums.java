@@ -3,9 +3,10 @@ package org.mixvote.crypto.shuffle;
 import java.util.Map;
 import java.util.Optional;
 import java.util.function.Function;
+import java.util.function.Supplier;
+import org.mixvote.common.Hash;
 import org.mixvote.crypto.elgamal.CiphertextList;
 import org.mixvote.crypto.records.IndexRange;
-import org.mixvote.crypto.secret.SecretSeed;
 import org.mixvote.math.Scalar;
 import org.mixvote.math.ScalarArray;
 
@@ -14,12 +15,17 @@ import org.mixvote.math.ScalarArray;
  * chain is valid. Immutable.
  *
  * <p>They are sums over the generators and over the chain's output, which the next shuffle's
- * verification multiplies anyway. It adds their coefficients to its own under a secret random
- * weight, and subtracts their expected values. If one of those is wrong, the next shuffle's
- * equations hold with probability 1/q.
+ * verification multiplies anyway. It adds their coefficients to its own under a weight, and
+ * subtracts their expected values. If one of those is wrong, the next shuffle's equations hold with
+ * probability at most 2^-255.
+ *
+ * <p>The weight hashes the chain's proofs and what has arrived of the next shuffle. It is used
+ * before that shuffle's {@code k_A} and {@code k_B} are fixed, which could cancel an error under a
+ * public weight. So it also hashes a secret salt.
  */
 public final class DeferredSums {
-  public static final DeferredSums NONE = new DeferredSums(Map.of(), ProofSums.ZERO, Scalar.ONE);
+  public static final DeferredSums NONE =
+      new DeferredSums(Map.of(), ProofSums.ZERO, WeightChain.EMPTY);
 
   record Coefficients(ScalarArray ofGenerators, ScalarArray ofList) {
     ProofSums computeSums(ShuffleSession session, CiphertextList list, IndexRange segment) {
@@ -28,20 +34,33 @@ public final class DeferredSums {
     }
   }
 
-  private final Map<IndexRange, Coefficients> coefficients;
-  private final ProofSums weightedSums;
-  private final Scalar weight;
-
-  private DeferredSums(
-      Map<IndexRange, Coefficients> coefficients, ProofSums weightedSums, Scalar weight) {
-    this.coefficients = coefficients;
-    this.weightedSums = weightedSums;
-    this.weight = weight;
+  /** The deferred terms under {@code weight}; a valid chain contributes {@code expectedSums}. */
+  record Weighted(
+      Map<IndexRange, Coefficients> coefficients, Scalar weight, ProofSums expectedSums) {
+    /** Adds the weighted {@code part} to {@code scalars}, if {@code segment} is deferred. */
+    Optional<ScalarArray> addCoefficients(
+        IndexRange segment, Function<Coefficients, ScalarArray> part, ScalarArray scalars) {
+      return Optional.ofNullable(coefficients.get(segment))
+          .map(deferred -> scalars.addScaled(weight, part.apply(deferred)));
+    }
   }
 
-  static DeferredSums of(Map<IndexRange, Coefficients> coefficients, ProofSums expectedSums) {
-    Scalar weight = SecretSeed.generate().deriveScalar("deferral-weight");
-    return new DeferredSums(Map.copyOf(coefficients), expectedSums.multiply(weight), weight);
+  private final Map<IndexRange, Coefficients> coefficients;
+  private final ProofSums expectedSums;
+  private final WeightChain weightChain;
+
+  private DeferredSums(
+      Map<IndexRange, Coefficients> coefficients, ProofSums expectedSums, WeightChain weightChain) {
+    this.coefficients = coefficients;
+    this.expectedSums = expectedSums;
+    this.weightChain = weightChain;
+  }
+
+  /** {@code weightChain} must cover every proof that contributes to the other arguments. */
+  static DeferredSums of(
+      Map<IndexRange, Coefficients> coefficients, ProofSums expectedSums, WeightChain weightChain) {
+    return new DeferredSums(
+        Map.copyOf(coefficients), expectedSums, weightChain.appendHash(Hash.generateNonce()));
   }
 
   /** Computes the sums without a next shuffle, and tells whether the chain is valid. */
@@ -49,19 +68,17 @@ public final class DeferredSums {
     return coefficients.entrySet().stream()
         .map(entry -> entry.getValue().computeSums(session, output, entry.getKey()))
         .reduce(ProofSums.ZERO, ProofSums::add)
-        .multiply(weight)
-        .equals(weightedSums);
+        .equals(expectedSums);
   }
 
-  /** Returns what the added coefficients contribute if the chain is valid. */
-  ProofSums getWeightedSums() {
-    return weightedSums;
+  WeightChain getWeightChain() {
+    return weightChain;
   }
 
-  /** Adds the weighted {@code part} to {@code scalars}, if {@code segment} is deferred. */
-  Optional<ScalarArray> addCoefficients(
-      IndexRange segment, Function<Coefficients, ScalarArray> part, ScalarArray scalars) {
-    return Optional.ofNullable(coefficients.get(segment))
-        .map(deferred -> scalars.addScaled(weight, part.apply(deferred)));
+  /** {@code successorHash} must determine the scalars to which the coefficients are added. */
+  Weighted applyWeight(Supplier<Hash> successorHash) {
+    Scalar weight =
+        this == NONE ? Scalar.ONE : weightChain.appendHash(successorHash.get()).deriveWeight();
+    return new Weighted(coefficients, weight, expectedSums.multiply(weight));
   }
 }

@@ -23,9 +23,12 @@ public final class KeepList {
 
   /** Flags {@code permutation[i]} for each {@code i < ballotCount}. */
   static KeepList fromPermutation(int[] permutation, int ballotCount) {
-    BitSet flags = new BitSet(permutation.length);
-    Arrays.stream(permutation, 0, ballotCount).forEach(flags::set);
-    return new KeepList(flags, permutation.length);
+    // BitSet.set would branch on whether each secret index is the largest so far.
+    long[] words = new long[Math.ceilDiv(permutation.length, Long.SIZE)];
+    for (int index = 0; index < ballotCount; index++) {
+      words[permutation[index] / Long.SIZE] |= 1L << (permutation[index] % Long.SIZE);
+    }
+    return new KeepList(BitSet.valueOf(words), permutation.length);
   }
 
   /** Decodes {@code capacity} flags, of which exactly {@code ballotCount} must be set. */

@@ -12,6 +12,17 @@ import org.mixvote.math.ScalarArray;
 record ProofSums(Point opening, Point first, Point second) {
   static final ProofSums ZERO = new ProofSums(Point.IDENTITY, Point.IDENTITY, Point.IDENTITY);
 
+  static ProofSums ofOpening(Point opening) {
+    return new ProofSums(opening, Point.IDENTITY, Point.IDENTITY);
+  }
+
+  /** Sums the multiples of {@code list} alone. */
+  static ProofSums compute(CiphertextList list, ScalarArray scalars) {
+    List<Point> sums =
+        MultiScalarMultiplication.computeAll(List.of(list.first(), list.second()), scalars);
+    return new ProofSums(Point.IDENTITY, sums.get(0), sums.get(1));
+  }
+
   /** Sums the multiples of {@code bases} and of {@code list} with the same scalars. */
   static ProofSums compute(PointArray bases, CiphertextList list, ScalarArray scalars) {
     List<Point> sums =
@@ -21,10 +32,8 @@ record ProofSums(Point opening, Point first, Point second) {
 
   static ProofSums compute(
       PointArray bases, ScalarArray baseScalars, CiphertextList list, ScalarArray listScalars) {
-    List<Point> sums =
-        MultiScalarMultiplication.computeAll(List.of(list.first(), list.second()), listScalars);
-    return new ProofSums(
-        MultiScalarMultiplication.compute(bases, baseScalars), sums.get(0), sums.get(1));
+    return compute(list, listScalars)
+        .add(ofOpening(MultiScalarMultiplication.compute(bases, baseScalars)));
   }
 
   ProofSums add(ProofSums other) {

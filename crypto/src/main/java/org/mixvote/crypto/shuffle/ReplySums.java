@@ -9,20 +9,21 @@ import org.mixvote.crypto.elgamal.CiphertextList;
 import org.mixvote.crypto.records.IndexRange;
 import org.mixvote.crypto.records.RecordLayout;
 import org.mixvote.crypto.records.RecordSource;
-import org.mixvote.math.Point;
 import org.mixvote.math.PointArray;
 import org.mixvote.math.Scalar;
 import org.mixvote.math.ScalarArray;
 
 /**
  * Computes {@code sum k_E,i·h_i} and {@code sum k_E,i·w'_i} by segments, as the reply arrives. They
- * need neither a hash nor the rest of the proof. Thread-safe; a failed read may be retried.
+ * need neither the statement's hash nor the rest of the proof. Thread-safe; a failed read may be
+ * retried.
  */
 public final class ReplySums {
   private final ShuffleSession session;
   private final CiphertextList output;
   private final RecordSource records;
-  private final DeferredSums deferred;
+  private final WeightChain weightChain;
+  private final DeferredSums.Weighted deferred;
   private final ScalarArray reply;
   private final Map<IndexRange, ProofSums> segmentSums = new ConcurrentHashMap<>();
   private final Object decodingLock = new Object();
@@ -35,7 +36,8 @@ public final class ReplySums {
     this.session = session;
     this.output = output;
     this.records = records;
-    this.deferred = deferred;
+    this.weightChain = deferred.getWeightChain();
+    this.deferred = deferred.applyWeight(records::computeContentHash);
     this.reply = ScalarArray.allocate(output.size());
   }
 
@@ -61,7 +63,7 @@ public final class ReplySums {
   }
 
   /** Returns the remaining segments, which must bring the sums to {@code expectedSums}. */
-  synchronized DeferredSums deferSegments(ProofSums expectedSums) {
+  synchronized DeferredSums deferSegments(Scalar v, ShuffleProof proof, ProofSums expectedSums) {
     Map<IndexRange, DeferredSums.Coefficients> coefficients = new ConcurrentHashMap<>();
     Segments.forEachSegment(
         listRemainingSegments(),
@@ -70,7 +72,10 @@ public final class ReplySums {
           coefficients.put(
               segment, new DeferredSums.Coefficients(mergeCoefficients(segment, k).orElse(k), k));
         });
-    return DeferredSums.of(coefficients, expectedSums.subtract(addComputedSegments()));
+    return DeferredSums.of(
+        coefficients,
+        expectedSums.subtract(addComputedSegments()),
+        weightChain.appendShuffle(v, records.computeContentHash(), proof));
   }
 
   private List<IndexRange> listRemainingSegments() {
@@ -80,8 +85,7 @@ public final class ReplySums {
   }
 
   private ProofSums addComputedSegments() {
-    ProofSums excess =
-        new ProofSums(deferred.getWeightedSums().opening(), Point.IDENTITY, Point.IDENTITY);
+    ProofSums excess = ProofSums.ofOpening(deferred.expectedSums().opening());
     return segmentSums.values().stream().reduce(ProofSums.ZERO, ProofSums::add).subtract(excess);
   }
 

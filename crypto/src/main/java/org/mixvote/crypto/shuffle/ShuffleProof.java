@@ -25,6 +25,14 @@ public record ShuffleProof(Point aPrime, Ciphertext bPrime, Scalar kA, Scalar kB
         Scalar.decode(reader));
   }
 
+  /** Returns the terms of the three equations that are not sums over a list. */
+  ProofSums computeConstantTerms(Point publicKey) {
+    return new ProofSums(
+        aPrime.subtract(Point.multiplyGenerator(kA)),
+        bPrime.first().add(Point.multiplyGenerator(kB)),
+        bPrime.second().add(publicKey.multiplyVariableTime(kB)));
+  }
+
   /** Returns the content {@code node(A', B')}, which the challenge hashes. */
   static Consumer<ByteTreeWriter> createCommitmentTree(Point aPrime, Ciphertext bPrime) {
     return writer -> writer.writeNodeHeader(2).writePoint(aPrime).writeCiphertext(bPrime);

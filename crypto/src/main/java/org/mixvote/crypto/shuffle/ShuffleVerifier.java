@@ -74,7 +74,6 @@ public final class ShuffleVerifier {
    * @throws org.mixvote.common.VerificationException naming the first equation that fails
    */
   public void verifyProof(ShuffleProof proof, RecordSource reply) {
-
     // These sums need no hash, so they run while the statement is still being hashed.
     ProofSums sums = new ReplySums(session, output, reply, DeferredSums.NONE).computeSums();
     requireEquations(computeExpectedSums(proof, batchInput()), sums);
@@ -91,7 +90,7 @@ public final class ShuffleVerifier {
 
   /** Verifies nothing, and returns what remains to be shown of this and the deferred shuffles. */
   public DeferredSums deferProof(ShuffleProof proof, BatchedInput batched, ReplySums reply) {
-    return reply.deferSegments(computeExpectedSums(proof, batched));
+    return reply.deferSegments(computeChallenge(proof), proof, computeExpectedSums(proof, batched));
   }
 
   /** Solves each equation for its sum over the reply. */
@@ -101,12 +100,10 @@ public final class ShuffleVerifier {
           "batched has the seed %s, but the statement hashes to %s"
               .formatted(batched.seed(), computeSeed()));
     }
-    ProofSums proofTerms =
-        new ProofSums(
-            proof.aPrime().subtract(Point.multiplyGenerator(proof.kA())),
-            proof.bPrime().first().add(Point.multiplyGenerator(proof.kB())),
-            proof.bPrime().second().add(publicKey.multiplyVariableTime(proof.kB())));
-    return batched.toSums().multiply(computeChallenge(proof)).add(proofTerms);
+    return batched
+        .toSums()
+        .multiply(computeChallenge(proof))
+        .add(proof.computeConstantTerms(publicKey));
   }
 
   private static void requireEquations(ProofSums expected, ProofSums actual) {

@@ -2,6 +2,7 @@ package org.mixvote.crypto.decryption;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.mixvote.crypto.records.RecordCodec.compressPoints;
 
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -65,8 +66,8 @@ class ThresholdDecryptionTest {
   void recoversPlaintextsFromAnyThresholdOfBothCommittees(List<Integer> mixerIndexes) {
     IntStream indexes = mixerIndexes.stream().mapToInt(Integer::intValue);
 
-    assertThat(combineValidShares(indexes, IntStream.of(6, 1, 4)).contentEquals(plaintexts))
-        .isTrue();
+    assertThat(compressPoints(combineValidShares(indexes, IntStream.of(6, 1, 4))))
+        .isEqualTo(compressPoints(plaintexts));
   }
 
   @Test
@@ -76,7 +77,7 @@ class ThresholdDecryptionTest {
                 combineValidShares(IntStream.range(0, 27), IntStream.range(0, 3)),
                 combineValidShares(IntStream.range(0, 26), IntStream.range(0, 3)),
                 combineValidShares(IntStream.range(0, 27), IntStream.range(0, 2))))
-        .map(plaintexts::contentEquals)
+        .map(points -> Arrays.equals(compressPoints(points), compressPoints(plaintexts)))
         .containsExactly(true, false, false);
   }
 
@@ -105,7 +106,7 @@ class ThresholdDecryptionTest {
   @Test
   void rejectsShareFittedToAFinishedProof() {
     DecryptionProof proof = honest.published().proof();
-    Hash listHash = ThresholdDecryption.hashRecords(ciphertexts.toRecords());
+    Hash listHash = RecordCodec.hashRecords(ciphertexts.toRecords());
     ScalarArray weights =
         ShareStatement.of(
                 honest.authorContext(), honest.verificationKey(), listHash, proof.shareHash())
@@ -118,7 +119,7 @@ class ThresholdDecryptionTest {
 
     RecordSource forged = RecordCodec.encodePoints(points);
     DecryptionProof rehashed =
-        new DecryptionProof(ThresholdDecryption.hashRecords(forged), proof.equality());
+        new DecryptionProof(RecordCodec.hashRecords(forged), proof.equality());
     assertThat(findFailedCheck(new ProvenShare(forged, proof))).contains("share.hash");
     assertThat(findFailedCheck(new ProvenShare(forged, rehashed))).contains("share.proof");
   }

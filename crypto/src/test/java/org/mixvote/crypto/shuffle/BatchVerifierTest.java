@@ -57,7 +57,7 @@ class BatchVerifierTest {
   void checksCommitmentWithoutShuffle() {
     ProvenCommitment commitment = createProver(0).proveCommitment(TestShuffles.AUTHOR);
     BatchVerifier batch = new BatchVerifier(session);
-    batch.addCommitment(alterOpening(commitment, Scalar.ONE), TestShuffles.AUTHOR);
+    batch.addCommitment(TestShuffles.addOpeningError(commitment, Scalar.ONE), TestShuffles.AUTHOR);
 
     assertThat(batch.checkEquations()).isFalse();
     TestShuffles.assertCheckFails(
@@ -91,7 +91,7 @@ class BatchVerifierTest {
     Scalar error = Scalar.of(step % 2 == 0 ? 1 : -1);
     ShuffleProver prover = createProver(step);
     ProvenCommitment commitment =
-        alterOpening(
+        TestShuffles.addOpeningError(
             prover.proveCommitment(TestShuffles.AUTHOR),
             fault == Fault.COMMITMENT_OPENING ? error : Scalar.ZERO);
     KeepList keepList = prover.getOpening().createKeepList(input.size());
@@ -109,7 +109,7 @@ class BatchVerifierTest {
     ProvenShuffle shuffle = factors.proveOutput(session, opening, output, statement);
     ShuffleProof proof = shuffle.proof();
     if (fault == Fault.SHUFFLE_OPENING) {
-      proof = new ShuffleProof(proof.aPrime(), proof.bPrime(), proof.kA().add(error), proof.kB());
+      proof = TestShuffles.addOpeningError(proof, error);
     }
     return new ShuffleTranscript(
         TestShuffles.PUBLIC_KEY,
@@ -121,20 +121,5 @@ class BatchVerifierTest {
 
   private ShuffleProver createProver(int step) {
     return new ShuffleProver(session, TestShuffles.SEED.deriveSeed("step " + step));
-  }
-
-  private static ProvenCommitment alterOpening(ProvenCommitment commitment, Scalar error) {
-    CommitmentProof proof = commitment.proof();
-    return new ProvenCommitment(
-        commitment.commitment(),
-        commitment.proofRecords(),
-        new CommitmentProof(
-            proof.aPrime(),
-            proof.cPrime(),
-            proof.dPrime(),
-            proof.kA().add(error),
-            proof.kC(),
-            proof.kD(),
-            proof.authorship()));
   }
 }

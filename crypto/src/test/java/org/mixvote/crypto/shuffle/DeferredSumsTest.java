@@ -9,9 +9,11 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.mixvote.common.Hash;
 import org.mixvote.crypto.elgamal.CiphertextList;
 import org.mixvote.crypto.verificatum.OracleInput;
 import org.mixvote.math.PointArray;
+import org.mixvote.math.Scalar;
 
 /** Follows a chain of three shuffles, each with two segments of which some are deferred. */
 class DeferredSumsTest {
@@ -22,9 +24,18 @@ class DeferredSumsTest {
       TestShuffles.createSession("deferral", BALLOT_COUNT + 2);
 
   private record Step(
-      ShuffleVerifier verifier, ShuffleProof proof, BatchedInput input, ReplySums reply) {
+      ShuffleVerifier verifier,
+      ShuffleProof proof,
+      BatchedInput input,
+      ReplySums reply,
+      Hash replyHash) {
     DeferredSums deferProof() {
       return verifier.deferProof(proof, input, reply);
+    }
+
+    Step addOpeningError(Scalar error) {
+      return new Step(
+          verifier, TestShuffles.addOpeningError(proof, error), input, reply, replyHash);
     }
 
     void verifyProof() {
@@ -56,6 +67,30 @@ class DeferredSumsTest {
         TestShuffles.assertCheckFails(checkName, last::verifyProof);
       }
     }
+  }
+
+  @Test
+  void errorsThatCancelUnderOneSaltFailUnderAnother() {
+    CiphertextList input = TestShuffles.createCiphertexts("ballots", BALLOT_COUNT);
+    Step first = createStep(0, input, DeferredSums.NONE, Set.of()).addOpeningError(Scalar.ONE);
+    CiphertextList output = first.verifier().getOutput();
+    DeferredSums disclosed = first.deferProof();
+    Step second = createStep(1, output, disclosed, Set.of());
+    Scalar error = disclosed.applyWeight(second::replyHash).weight().negate();
+
+    second.addOpeningError(error).verifyProof();
+    TestShuffles.assertCheckFails(
+        "ccpos.opening",
+        createStep(1, output, first.deferProof(), Set.of()).addOpeningError(error)::verifyProof);
+  }
+
+  @Test
+  void weightDependsOnTheSuccessor() {
+    DeferredSums deferred = followChain(0, NO_SHUFFLE, Equation.CCPOS_OPENING).deferProof();
+
+    assertThat(deferred.applyWeight(() -> TestShuffles.hashText("seed")).weight())
+        .isEqualTo(deferred.applyWeight(() -> TestShuffles.hashText("seed")).weight())
+        .isNotEqualTo(deferred.applyWeight(() -> TestShuffles.hashText("other seed")).weight());
   }
 
   @Test
@@ -112,6 +147,7 @@ class DeferredSumsTest {
         new ShuffleVerifier(SESSION, prefix, u, TestShuffles.PUBLIC_KEY, input, shuffle.output()),
         shuffle.proof(),
         BatchedInput.compute(SESSION, statement.computeOutput(), u, input, deferred),
-        new ReplySums(SESSION, output, shuffle.reply(), deferred));
+        new ReplySums(SESSION, output, shuffle.reply(), deferred),
+        shuffle.reply().computeContentHash());
   }
 }

@@ -2,6 +2,7 @@ package org.mixvote.crypto.shuffle;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.mixvote.crypto.records.RecordCodec.encodeScalars;
 import static org.mixvote.crypto.shuffle.TestShuffles.AUTHOR;
 import static org.mixvote.crypto.shuffle.TestShuffles.PUBLIC_KEY;
 import static org.mixvote.crypto.shuffle.TestShuffles.SEED;
@@ -109,7 +110,8 @@ class ShuffleSecretsTest {
     SEED.deriveSeed("nonces").openKeystream(0).accept(draws);
     ScalarArray expected = ScalarArray.allocate(scalars.size());
     expected.fillFromBits(draws, 0, 48 * Byte.SIZE);
-    assertThat(scalars.contentEquals(expected)).isTrue();
+    assertThat(encodeScalars(scalars).computeContentHash())
+        .isEqualTo(encodeScalars(expected).computeContentHash());
     assertThat(IntStream.range(0, scalars.size()).mapToObj(scalars::get).distinct().count())
         .isEqualTo(scalars.size());
   }

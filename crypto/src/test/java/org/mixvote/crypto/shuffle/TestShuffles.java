@@ -75,6 +75,25 @@ final class TestShuffles {
         .stream().map(HexFormat.of()::parseHex).toList();
   }
 
+  static ProvenCommitment addOpeningError(ProvenCommitment commitment, Scalar error) {
+    CommitmentProof proof = commitment.proof();
+    return new ProvenCommitment(
+        commitment.commitment(),
+        commitment.proofRecords(),
+        new CommitmentProof(
+            proof.aPrime(),
+            proof.cPrime(),
+            proof.dPrime(),
+            proof.kA().add(error),
+            proof.kC(),
+            proof.kD(),
+            proof.authorship()));
+  }
+
+  static ShuffleProof addOpeningError(ShuffleProof proof, Scalar error) {
+    return new ShuffleProof(proof.aPrime(), proof.bPrime(), proof.kA().add(error), proof.kB());
+  }
+
   /** Verifies the keep list and the CCPoS, but not the PoSC. */
   static ShuffleVerifier verifyShuffle(ShuffleSession session, ShuffleTranscript transcript) {
     CiphertextList input = transcript.input();

@@ -1,6 +1,7 @@
 package org.mixvote.crypto.verificatum;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.mixvote.crypto.records.RecordCodec.compressPoints;
 
 import java.io.ByteArrayOutputStream;
 import java.math.BigInteger;
@@ -53,7 +54,7 @@ class HashInputTest {
                         Comparator.comparing(HashInputTest::formatTree)))
             .limit(generators.size())
             .toList();
-    assertThat(generators.contentEquals(PointArray.of(expected))).isTrue();
+    assertThat(compressPoints(generators)).isEqualTo(compressPoints(PointArray.of(expected)));
   }
 
   @Test

@@ -3,7 +3,9 @@ package org.mixvote.election.verification;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
+import java.util.Objects;
 import java.util.concurrent.Callable;
+import org.mixvote.common.Hash;
 import org.mixvote.crypto.records.IndexRange;
 import org.mixvote.crypto.records.RecordSource;
 import org.mixvote.tlog.blob.Blob;
@@ -28,11 +30,32 @@ public final class BlobRecords {
    * UncheckedIOException}, so that a damaged copy is never mistaken for the author's fault.
    */
   public static RecordSource open(BlobReader reader, BlobReference reference) {
-    Blob blob = accessBlob(reference, () -> reader.openBlob(reference));
-    return RecordSource.of(
-        reference.recordSize(),
-        reference.recordCount(),
-        range -> accessBlob(reference, () -> readRange(blob, range)));
+    return new BlobView(reference, accessBlob(reference, () -> reader.openBlob(reference)));
+  }
+
+  private record BlobView(BlobReference reference, Blob blob) implements RecordSource {
+    @Override
+    public int getRecordSize() {
+      return reference.recordSize();
+    }
+
+    @Override
+    public int getRecordCount() {
+      return reference.recordCount();
+    }
+
+    @Override
+    public byte[] readRecords(int firstIndex, int count) {
+      Objects.checkFromIndexSize(firstIndex, count, getRecordCount());
+      IndexRange range = new IndexRange(firstIndex, firstIndex + count);
+      return accessBlob(reference, () -> readRange(blob, range));
+    }
+
+    /** Returns the blob id, which hashes the chunk hashes against which reads are checked. */
+    @Override
+    public Hash computeContentHash() {
+      return reference.id();
+    }
   }
 
   private static byte[] readRange(Blob blob, IndexRange range) throws IOException {

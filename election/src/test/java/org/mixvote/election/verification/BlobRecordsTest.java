@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.Arrays;
 import java.util.Random;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.mixvote.crypto.records.RecordSource;
@@ -11,6 +12,14 @@ import org.mixvote.tlog.blob.Blob;
 
 class BlobRecordsTest {
   private static final int RECORD_SIZE = 130;
+
+  @Test
+  void contentHashIsTheBlobId() {
+    Blob blob = BlobRecords.toBlob(RecordSource.wrap(RECORD_SIZE, new byte[RECORD_SIZE]));
+
+    assertThat(BlobRecords.open(_ -> blob, blob.getReference()).computeContentHash())
+        .isEqualTo(blob.getReference().id());
+  }
 
   /** A chunk holds 4096 of these records. */
   @ParameterizedTest

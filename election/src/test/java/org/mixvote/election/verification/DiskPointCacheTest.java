@@ -1,6 +1,7 @@
 package org.mixvote.election.verification;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.mixvote.crypto.records.RecordCodec.compressPoints;
 
 import java.io.IOException;
 import java.nio.file.Files;
@@ -55,7 +56,7 @@ class DiskPointCacheTest {
           return POINTS;
         };
     PointArray points = new DiskPointCache(directory).getOrCompute(KEY, POINTS.size(), computation);
-    assertThat(points.contentEquals(POINTS)).isTrue();
+    assertThat(compressPoints(points)).isEqualTo(compressPoints(POINTS));
     assertThat(computationCount).hasValue(expectedCount);
   }
 }
