@@ -30,6 +30,13 @@ Netty's source, RocksDB's implementation of checkpoints and the POSIX text of fs
 | An HTTP/2 connection survives the cancellation of its requests | By default 200 resets in 30 s close it, although 1,024 streams are allowed | 2,048 a second | `HttpListenerTest` |
 | An archive with a checkpoint is complete | Only the manifest and the checkpoint were synced | Sync the tree before the checkpoint. A result directory's entry had the same fault, fixed without a test | `MirrorTest` |
 | A mirror serves the bytes unencoded | tlog-tiles allows gzip without negotiation | Decode it | `MirrorTest` |
+| An updated archive may delete earlier partial tiles | tlog-tiles requires them until the full tile exists | Keep and repair them; both verifiers compare them with the certified tile | `MirrorTest`, `AuditTest`, `verifier-files.test.ts` |
+| A note may be refused unless it is canonical, and 16 KiB suffices | signed-note requires ignoring unknown keys and accepting 16 signatures, which may have 5 kB each; it sets no line order | Both parsers drop unknown keys and sort the rest; 128 KiB | `ReceiptTest`, `protocol.test.ts` |
+
+The last two were first kept as deliberate differences, on the wrong guess that conformance would cost the check of every
+byte. Keeping cosignatures in the parsed value was rejected: they would reach the rollback nonce, the caches' keys and the
+receipt that a voter saves, where a faulty replica could put 128 KiB of its own text. Keeping partial tiles for ever was
+rejected because an archive would grow with each update.
 
 Options for the first fault: `AbsoluteConsistency` would make a disk stale after an ordinary torn write, so a power loss of
 the whole cluster could halt it. `track_and_verify_wals_in_manifest` covers only closed WALs. A second fsync would lengthen
@@ -47,9 +54,10 @@ replayed the last batch without its cryptographic checks.
 | IBFT | A proposal leaves before the leader's fsync, so a crash can cause a second one | Equivalent to a faulty leader; no replica sends a second PREPARE |
 | IBFT | Only the new leader receives the prepared block of a ROUND-CHANGE | It counts the vote only with the block, and everyone checks its justification |
 | A censorship rule for every fresh proposal | The censorship rule ends after round f, and half of a full block must be older | Rounds 0 to f include an honest leader |
-| signed-note | Signatures of unknown keys **must** be ignored; both our parsers refuse them, and limit a note to 16 KiB | Kept, because signed formats are strictly canonical here. It fails closed, but a witness-cosigned note needs those lines removed. Now stated and tested |
+| signed-note | The audit of an archive directory refuses a `checkpoint` with lines of unknown keys, after verifying it as the specification says | A rule of our archive format: otherwise a changed byte in such a line would pass. Mirrors and receipts may have them |
 | tlog-checkpoint | Key names are not the origin, and signatures are plain Ed25519 | Recommendations only |
-| tlog-tiles | An updated archive deletes earlier partial tiles, which **must** stay until the full tile exists; bundles are not compressed | Replicas serve every partial tile. An archive's file list is exact so that it can be checked. Now stated |
+| tlog-proof | The optional `extra` line is required | It carries the entry, which the inclusion proof authenticates |
+| tlog-tiles | Bundles are not compressed; the origin is not a URL; a reader does not fall back from a deleted partial tile to the full one | Recommendations and an option only |
 | RFC 8032 | We use the cofactored equation | A faulty replica can sign so that a cofactorless third-party tool refuses its line |
 
 ## Suspicions that proved wrong

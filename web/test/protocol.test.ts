@@ -79,6 +79,63 @@ for (const { name, receipt, error } of vectors.invalid_receipts) {
     assert.throws(() => parseReceipt(election, receipt), new RegExp(error)));
 }
 
+const RECEIPT = vectors.ballots[0]!.receipt;
+const SIGNATURE_LINES = RECEIPT.match(/^— .*$/gm)!;
+const formatLine = (keyName: string, bytes: Uint8Array) => `— ${keyName} ${base64.encode(bytes)}`;
+const parseWithLines = (...lines: string[]) =>
+  parseReceipt(election, `${RECEIPT.slice(0, RECEIPT.indexOf("—"))}${lines.join("\n")}\n`);
+
+test("drops unknown keys' signatures from a receipt, and sorts the others", () => {
+  const receipt = parseWithLines(
+    formatLine("mixvote/replica/1", new Uint8Array(68)),
+    ...SIGNATURE_LINES.toReversed(),
+    ...["témoin.example", "mixvote/replica/01", "mixvote/replica/4"].map((keyName) =>
+      SIGNATURE_LINES[0].replace("mixvote/replica/1", keyName),
+    ),
+  );
+  assert.deepEqual(receipt, parseReceipt(election, RECEIPT));
+  assert.equal(receipt.text, RECEIPT);
+});
+
+test("accepts 16 post-quantum cosignatures, but no note above the size limit", () => {
+  const parseWithCosignatures = (length: number) =>
+    parseWithLines(
+      ...SIGNATURE_LINES,
+      ...Array.from({ length }, (_, index) => formatLine(`witness/${index}`, new Uint8Array(5004))),
+    );
+  assert.equal(parseWithCosignatures(16).text, RECEIPT);
+  assert.throws(() => parseWithCosignatures(20), /exceeds 131072 bytes/);
+});
+
+test("counts no unknown key, and refuses an invalid signature of a known key beside a quorum", () => {
+  const expectedError = { check: "checkpoint.signatures" };
+  const renamed = SIGNATURE_LINES.with(0, SIGNATURE_LINES[0].replace("replica/1", "replica/0"));
+  assert.throws(() => parseWithLines(...renamed), expectedError);
+  const [ofOtherCheckpoint] = vectors.ballots[1]!.receipt.match(/^— mixvote\/replica\/0 .*$/m)!;
+  for (const line of [ofOtherCheckpoint, ofOtherCheckpoint.slice(0, -4)]) {
+    assert.throws(() => parseWithLines(...SIGNATURE_LINES, line), expectedError);
+  }
+});
+
+test("refuses a malformed signature line of an unknown key", () => {
+  assert.equal(parseWithLines(...SIGNATURE_LINES, "— witness AAAAAAA=").text, RECEIPT);
+  const expectedErrors = {
+    "- witness AAAAAAA=": /key name/,
+    "—  AAAAAAA=": /key name/,
+    "— wit+ness AAAAAAA=": /key name/,
+    "— wit\u00a0ness AAAAAAA=": /key name/,
+    "— wit\u001bness AAAAAAA=": /key name/,
+    "— witness": /key name/,
+    "— witness AAAAAA==": /4 bytes/,
+    "— witness AAAAAAA": /padding|base64/i,
+    "— witness AAAAAAB=": /padding|base64/i,
+    "— witness AAAAAAA=\n— witness AAAAAAE=": /distinct/,
+  };
+  for (const [line, expectedError] of Object.entries(expectedErrors)) {
+    assert.throws(() => parseWithLines(...SIGNATURE_LINES, line), expectedError);
+  }
+});
+
 test("a later ballot contradicts a receipt only if revoting is off", () => {
   const receipt = parseReceipt(election, vectors.ballots[0]!.receipt);
   const statement = decodeStatement(election, base64.decode(vectors.ballots[1]!.statement));

@@ -2,15 +2,17 @@
 import assert from "node:assert/strict";
 import { execFile } from "node:child_process";
 import { once } from "node:events";
-import { cp, mkdtemp, readFile, rm, writeFile } from "node:fs/promises";
+import { appendFile, cp, mkdtemp, readFile, rm, writeFile } from "node:fs/promises";
 import { createServer, type RequestListener } from "node:http";
 import type { AddressInfo } from "node:net";
 import { tmpdir } from "node:os";
 import { join } from "node:path";
 import { test, type TestContext } from "node:test";
+import { concatBytes, encodeUint } from "../src/protocol/encoding";
+import { hashLeaf } from "../src/protocol/merkle";
 import { openSource } from "../src/verifier/board/source";
 import { formatTilePath } from "../src/verifier/board/tiled-log";
-import { loadSample, type Sample, verifySample } from "./verifier/samples";
+import { loadSample, readSampleLog, type Sample, verifySample } from "./verifier/samples";
 
 const ALTERATIONS: Record<string, (bytes: Uint8Array) => Uint8Array | undefined> = {
   "with a flipped bit": (bytes) => bytes.with(bytes.length >> 1, bytes[bytes.length >> 1]! ^ 1),
@@ -65,8 +67,43 @@ for (const [alterationIndex, [description, alterBytes]] of Object.entries(ALTERA
 
 test("the second verifier refuses a file that is not part of the board", async (context) => {
   const sample = await copySample(context, "good-too-few-ballots");
-  await writeFile(join(sample.directory, "tile/result.txt"), "");
-  assert.match((await verifySample(sample)).failure!, /^file\.unexpected: tile\/result\.txt /);
+  for (const path of ["tile/result.txt", "tile/0/000.p/01", "tile/0/000.p/255"]) {
+    await writeFile(join(sample.directory, path), "");
+    assert.match((await verifySample(sample)).failure!, new RegExp(`^file.unexpected: ${path} `));
+    await rm(join(sample.directory, path));
+  }
+});
+
+test("the second verifier checks the partial tiles of earlier checkpoints", async (context) => {
+  const sample = await copySample(context, "good-too-few-ballots");
+  const { entries } = await readSampleLog(sample);
+  const prefix = entries.slice(0, 3);
+  const contents = {
+    "tile/0/000.p/3": prefix.map(hashLeaf),
+    "tile/entries/000.p/3": prefix.flatMap((entry) => [encodeUint(entry.length, 2), entry]),
+  };
+  for (const [path, parts] of Object.entries(contents)) {
+    const original = concatBytes(...parts);
+    for (const altered of Object.values(ALTERATIONS).map((alterBytes) => alterBytes(original))) {
+      await writeFile(join(sample.directory, path), altered ?? "");
+      assert.match(
+        (await verifySample(sample)).failure!,
+        new RegExp(`^(log.tile|file.size): .*${path} `),
+      );
+    }
+    await writeFile(join(sample.directory, path), original);
+  }
+  assert.equal((await verifySample(sample)).verified, true);
+});
+
+test("the second verifier accepts a cosigned checkpoint from a mirror, not in an archive", async (context) => {
+  const sample = await copySample(context, "good-too-few-ballots");
+  await appendFile(join(sample.directory, "checkpoint"), "— witness.example AAAAAAA=\n");
+  const url = await startServer(context, async (request, response) =>
+    response.end(await readFile(sample.directory + request.url)),
+  );
+  assert.equal((await verifySample({ ...sample, directory: url })).verified, true);
+  assert.match((await verifySample(sample)).failure!, /^checkpoint\.encoding: .* canonical note/);
 });
 
 test("formats tile paths in groups of three digits", () => {

@@ -5,7 +5,6 @@ import {
   type ByteReader,
   computeHash,
   concatBytes,
-  equalBytes,
   HASH_BYTE_COUNT,
   hex,
   requireCheck,
@@ -15,9 +14,12 @@ import type { Election } from "./manifest";
 import type { TreeHead } from "./merkle";
 
 export const SIGNATURE_BYTE_COUNT = 64;
+/** Fits every replica's signature and 16 cosignatures of 5,000 bytes. */
+export const MAXIMUM_NOTE_BYTE_COUNT = 131_072;
 const KEY_ID_BYTE_COUNT = 4;
-const NOTE = /^mixvote\/v1\/([0-9a-f]{64})\n(0|[1-9]\d{0,14})\n(\S{44})\n\n((?:.+\n){1,31})$/;
-const SIGNATURE_LINE = /^— (mixvote\/replica\/(0|[1-9]\d?)) (\S{92})$/;
+const NOTE = /^mixvote\/v1\/([0-9a-f]{64})\n(0|[1-9]\d{0,14})\n(\S{44})\n\n(.+)\n$/s;
+const SIGNATURE_LINE = /^— ([!-\u{10ffff}]+) (\S+)$/u;
+const FORBIDDEN_NAME_CHARACTER = /[\p{White_Space}\p{Surrogate}+]/u;
 
 export interface ReplicaSignature {
   replicaIndex: number;
@@ -26,6 +28,12 @@ export interface ReplicaSignature {
 
 export interface Checkpoint extends TreeHead {
   signatures: ReplicaSignature[];
+}
+
+/** Only the name and the id together identify a key. */
+interface Signer {
+  keyName: string;
+  keyId: Uint8Array;
 }
 
 export function readReplicaSignature(reader: ByteReader): ReplicaSignature {
@@ -74,8 +82,14 @@ function formatNoteBody(election: Election, { size, root }: TreeHead): string {
   return `mixvote/v1/${hex.encode(election.id)}\n${size}\n${base64.encode(root)}\n`;
 }
 
-function computeKeyId(keyName: string, key: Uint8Array): Uint8Array {
-  return computeHash(utf8ToBytes(`${keyName}\n\x01`), key).subarray(0, KEY_ID_BYTE_COUNT);
+function getReplicaSigner(election: Election, replicaIndex: number): Signer {
+  const keyName = `mixvote/replica/${replicaIndex}`;
+  const hash = computeHash(utf8ToBytes(`${keyName}\n\x01`), election.replicaKeys[replicaIndex]!);
+  return { keyName, keyId: hash.subarray(0, KEY_ID_BYTE_COUNT) };
+}
+
+function formatSigner({ keyName, keyId }: Signer): string {
+  return `${keyName}+${hex.encode(keyId)}`;
 }
 
 function requireCertified(election: Election, logId: string, checkpoint: Checkpoint): Checkpoint {
@@ -107,37 +121,58 @@ export function parseBase64Hash(text: string): Uint8Array {
   return hash;
 }
 
-function parseSignatureLine(election: Election, line: string): ReplicaSignature {
-  const [, keyName, index, encoded] = SIGNATURE_LINE.exec(line) ?? [];
-  const key = election.replicaKeys[Number(index)];
-  requireCheck(key && encoded, "checkpoint.signatures", "a signature line names no replica");
-  const bytes = base64.decode(encoded);
-  const keyId = computeKeyId(keyName!, key);
-  requireCheck(
-    equalBytes(keyId, bytes.subarray(0, KEY_ID_BYTE_COUNT)),
-    "checkpoint.signatures",
-    `unknown key id for ${keyName}`,
-  );
-  return { replicaIndex: Number(index), signature: bytes.subarray(KEY_ID_BYTE_COUNT) };
+/** Returns the signature of each signer, known or not. */
+function parseSignatureLines(lines: string[]): Map<string, Uint8Array> {
+  const signaturesBySigner = new Map<string, Uint8Array>();
+  for (const line of lines) {
+    const [, keyName, encoded] = SIGNATURE_LINE.exec(line) ?? [];
+    requireCheck(
+      keyName && encoded && !FORBIDDEN_NAME_CHARACTER.test(keyName),
+      "encoding",
+      "a signature line lacks a valid key name and a signature",
+    );
+    const bytes = base64.decode(encoded);
+    requireCheck(
+      bytes.length > KEY_ID_BYTE_COUNT,
+      "encoding",
+      `a signature line has ${bytes.length} bytes, expected a key id and a signature`,
+    );
+    const signer = formatSigner({ keyName, keyId: bytes.subarray(0, KEY_ID_BYTE_COUNT) });
+    requireCheck(
+      !signaturesBySigner.has(signer),
+      "encoding",
+      "the keys of the signature lines are not distinct",
+    );
+    signaturesBySigner.set(signer, bytes.subarray(KEY_ID_BYTE_COUNT));
+  }
+  return signaturesBySigner;
 }
 
+/** Signature lines may have any order, and those of unknown keys are dropped. */
 export function parseCheckpoint(election: Election, note: string): Checkpoint {
+  requireCheck(
+    utf8ToBytes(note).length <= MAXIMUM_NOTE_BYTE_COUNT,
+    "encoding",
+    `the checkpoint exceeds ${MAXIMUM_NOTE_BYTE_COUNT} bytes`,
+  );
   const [, logId, size, root, lines] = NOTE.exec(note) ?? [];
   requireCheck(logId && root && lines, "encoding", "the checkpoint is not a signed note");
+  const signaturesBySigner = parseSignatureLines(lines.split("\n"));
   return requireCertified(election, logId, {
     size: Number(size),
     root: parseBase64Hash(root),
-    signatures: lines
-      .slice(0, -1)
-      .split("\n")
-      .map((line) => parseSignatureLine(election, line)),
+    signatures: election.replicaKeys.flatMap((_, replicaIndex) => {
+      const signature = signaturesBySigner.get(
+        formatSigner(getReplicaSigner(election, replicaIndex)),
+      );
+      return signature ? { replicaIndex, signature } : [];
+    }),
   });
 }
 
 export function formatCheckpoint(election: Election, checkpoint: Checkpoint): string {
   const lines = checkpoint.signatures.map(({ replicaIndex, signature }) => {
-    const keyName = `mixvote/replica/${replicaIndex}`;
-    const keyId = computeKeyId(keyName, election.replicaKeys[replicaIndex]!);
+    const { keyName, keyId } = getReplicaSigner(election, replicaIndex);
     return `— ${keyName} ${base64.encode(concatBytes(keyId, signature))}\n`;
   });
   return `${formatNoteBody(election, checkpoint)}\n${lines.join("")}`;

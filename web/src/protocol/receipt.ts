@@ -1,9 +1,10 @@
-import { type Checkpoint, parseBase64Hash, parseCheckpoint } from "./checkpoint";
-import { base64, requireCheck } from "./encoding";
+import { type Checkpoint, formatCheckpoint, parseBase64Hash, parseCheckpoint } from "./checkpoint";
+import { base64, decodeUtf8, requireCheck } from "./encoding";
 import type { Election } from "./manifest";
 import { hashLeaf, isIncluded } from "./merkle";
 import { type CodeFormat, encodePrefix, formatCode, parseCode } from "./typed-code";
 
+export const MAXIMUM_RECEIPT_BYTE_COUNT = 262_144;
 const TLOG_PROOF =
   /^c2sp\.org\/tlog-proof@v1\nextra (\S+)\nindex (0|[1-9]\d{0,14})\n((?:\S{44}\n){0,64})\n(.+)$/s;
 const LOG_INDEX_LENGTH = 9;
@@ -13,12 +14,17 @@ export const TRACKING_CODE: CodeFormat = {
   checksumLabel: "tracking-code-checksum",
 };
 
-/** A verified proof that a quorum has logged `entry`. `text` is the receipt file. */
+/** A verified proof that a quorum has logged `entry`. `text` is the canonical receipt file. */
 export interface Receipt {
   text: string;
   entry: Uint8Array;
   logIndex: number;
   checkpoint: Checkpoint;
+}
+
+/** An editor or a mail program may add a byte-order mark or change the line ends. */
+export function decodeReceiptFile(bytes: Uint8Array): string {
+  return `${decodeUtf8(bytes).replaceAll("\r\n", "\n").trim()}\n`;
 }
 
 export function parseReceipt(election: Election, text: string): Receipt {
@@ -33,7 +39,8 @@ export function parseReceipt(election: Election, text: string): Receipt {
     "log.inclusion",
     `the entry is not at log index ${logIndex}`,
   );
-  return { text, entry, logIndex, checkpoint };
+  const canonicalText = text.slice(0, -note.length) + formatCheckpoint(election, checkpoint);
+  return { text: canonicalText, entry, logIndex, checkpoint };
 }
 
 export function computeTrackingCode({ entry, logIndex }: Receipt): string {

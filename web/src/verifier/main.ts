@@ -4,7 +4,9 @@ import { availableParallelism, totalmem } from "node:os";
 import { parseArgs } from "node:util";
 import { parentPort } from "node:worker_threads";
 import { hex } from "../protocol/encoding";
+import { decodeReceiptFile, MAXIMUM_RECEIPT_BYTE_COUNT } from "../protocol/receipt";
 import { openSource } from "./board/source";
+import { parseTextFile } from "./failure";
 import { MAXIMUM_LOGGED_BALLOT_COUNT, MAXIMUM_ROLL_SIZE } from "./limits";
 import { formatReport } from "./report";
 import { serveTasks, WORKER_HEAP_MIB, WorkerPool } from "./threads/worker-pool";
@@ -12,7 +14,6 @@ import type { ProgressListener } from "./transcript/context";
 import { verifyBoard } from "./verify-board";
 
 const PROGRESS_INTERVAL_MS = 2000;
-const MAXIMUM_RECEIPT_BYTE_COUNT = 65_536;
 const USAGE = `Usage: verify SOURCE --election-id HEX [--receipt FILE] [--threads COUNT] [--json]
 
 Verifies a whole election, independently of mixvote audit.
@@ -30,8 +31,7 @@ function readReceipt(file: string): string {
   if (statSync(file).size > MAXIMUM_RECEIPT_BYTE_COUNT) {
     throw new Error(`--receipt ${file} exceeds ${MAXIMUM_RECEIPT_BYTE_COUNT} bytes`);
   }
-  // An editor or a mail program may add a byte-order mark or change the line ends.
-  return `${readFileSync(file, "utf8").replaceAll("\r\n", "\n").trim()}\n`;
+  return parseTextFile("receipt", () => decodeReceiptFile(readFileSync(file)));
 }
 
 function getDefaultThreadCount(): number {

@@ -1,8 +1,9 @@
 /** The steps of docs/specification.md, in order. */
-import { parseCheckpoint } from "../protocol/checkpoint";
+import { formatCheckpoint, MAXIMUM_NOTE_BYTE_COUNT, parseCheckpoint } from "../protocol/checkpoint";
 import { decodeUtf8, hex, requireCheck } from "../protocol/encoding";
 import { POINT_BYTE_COUNT } from "../protocol/group";
-import { type BlobReference, listBlobPaths, readBlob } from "./board/blobs";
+import { verifyArchiveFiles } from "./board/archive";
+import { type BlobReference, readBlob } from "./board/blobs";
 import type { BoardSource } from "./board/source";
 import { TiledLog } from "./board/tiled-log";
 import { type Election, verifyManifest } from "./election";
@@ -19,7 +20,6 @@ import { verifyReceipt } from "./transcript/receipts";
 import { replayLog } from "./transcript/replay";
 
 const MAXIMUM_MANIFEST_BYTE_COUNT = 4 * 2 ** 20;
-const MAXIMUM_CHECKPOINT_BYTE_COUNT = 16_384;
 
 export interface VerificationRequest {
   source: BoardSource;
@@ -47,10 +47,10 @@ async function readElection({ source, electionId }: VerificationRequest): Promis
   );
 }
 
-async function openLog(source: BoardSource, election: Election): Promise<TiledLog> {
-  const note = await source.readFile("checkpoint", MAXIMUM_CHECKPOINT_BYTE_COUNT);
+async function openLog(source: BoardSource, election: Election) {
+  const note = await source.readFile("checkpoint", MAXIMUM_NOTE_BYTE_COUNT);
   const checkpoint = parseTextFile("checkpoint", () => parseCheckpoint(election, decodeUtf8(note)));
-  return TiledLog.open(source, checkpoint);
+  return { checkpoint, log: await TiledLog.open(source, checkpoint) };
 }
 
 async function readRoll(source: BoardSource, election: Election): Promise<Uint8Array> {
@@ -81,22 +81,6 @@ async function requireOutcome({ outcome }: ElectionState, logSize: number): Prom
   return outcome;
 }
 
-async function verifyFileList(
-  actualPaths: Promise<string[]>,
-  state: ElectionState,
-  log: TiledLog,
-): Promise<number> {
-  const blobPaths = [getRollReference(state.election), ...state.storedBlobs].flatMap(listBlobPaths);
-  const expectedPaths = new Set(["manifest.json", "checkpoint", ...log.listPaths(), ...blobPaths]);
-  const remainingPaths = new Set(await actualPaths);
-  for (const path of expectedPaths) {
-    requireCheck(remainingPaths.delete(path), "file.missing", `the archive lacks ${path}`);
-  }
-  const [unexpectedPath] = remainingPaths;
-  requireCheck(!unexpectedPath, "file.unexpected", `${unexpectedPath} is not a file of the board`);
-  return expectedPaths.size;
-}
-
 async function verifyBlobs({
   source,
   state: { storedBlobs },
@@ -121,10 +105,10 @@ async function runSteps(request: VerificationRequest, runStep: StepRunner) {
     () => readRoll(source, election),
     () => `the roll of ${election.manifest.roll.size} credentials matches the manifest`,
   );
-  const log = await runStep(
+  const { checkpoint, log } = await runStep(
     "checkpoint",
     () => openLog(source, election),
-    ({ size }) => `a quorum of replicas signed a log of ${size} entries`,
+    ({ log: { size } }) => `a quorum of replicas signed a log of ${size} entries`,
   );
   const state = new ElectionState(election, roll);
   const misconduct = new Map<number, Misconduct>();
@@ -144,7 +128,12 @@ async function runSteps(request: VerificationRequest, runStep: StepRunner) {
   if (listFiles) {
     await runStep(
       "files",
-      () => verifyFileList(listFiles(), state, log),
+      async () =>
+        verifyArchiveFiles(source, await listFiles(), {
+          note: formatCheckpoint(election, checkpoint),
+          log,
+          blobs: [getRollReference(election), ...state.storedBlobs],
+        }),
       (fileCount) => `the archive has exactly the ${fileCount} files of the board`,
     );
   }

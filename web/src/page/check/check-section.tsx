@@ -2,7 +2,13 @@ import { useState } from "preact/hooks";
 import type { Board } from "../../client/board";
 import { checkReceipt } from "../../client/receipt-check";
 import { decodeBallot } from "../../protocol/ballot";
-import { parseReceipt, type Receipt, TRACKING_CODE } from "../../protocol/receipt";
+import {
+  decodeReceiptFile,
+  MAXIMUM_RECEIPT_BYTE_COUNT,
+  parseReceipt,
+  type Receipt,
+  TRACKING_CODE,
+} from "../../protocol/receipt";
 import { Field, Form } from "../components/form";
 import { Heading } from "../components/layout";
 import { buildFragment } from "../location";
@@ -11,14 +17,12 @@ import type { SectionProperties } from "../section";
 import { getText } from "../text";
 import { type CheckedReceipt, CheckResult } from "./check-result";
 
-const MAXIMUM_RECEIPT_BYTE_COUNT = 32_768;
-
 async function readReceipt(board: Board, data: FormData): Promise<Receipt> {
   const file = data.get("file") as File;
   if (file.name !== "") {
-    const text = await file.slice(0, MAXIMUM_RECEIPT_BYTE_COUNT).text();
+    const bytes = new Uint8Array(await file.slice(0, MAXIMUM_RECEIPT_BYTE_COUNT).arrayBuffer());
     return parseInput(
-      () => parseReceipt(board.election, text),
+      () => parseReceipt(board.election, decodeReceiptFile(bytes)),
       new Problem("check.invalidFile", "file"),
     );
   }

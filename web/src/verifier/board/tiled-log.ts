@@ -1,5 +1,12 @@
 /** Reads a log from its tiles and entry bundles: docs/specification/log.md. */
-import { ByteReader, equalBytes, HASH_BYTE_COUNT, requireCheck } from "../../protocol/encoding";
+import {
+  ByteReader,
+  concatBytes,
+  encodeUint,
+  equalBytes,
+  HASH_BYTE_COUNT,
+  requireCheck,
+} from "../../protocol/encoding";
 import {
   EMPTY_TREE,
   getLeftSize,
@@ -13,6 +20,7 @@ import type { BoardSource } from "./source";
 
 const TILE_WIDTH = 256;
 const MAXIMUM_ENTRY_BYTE_COUNT = 65_535;
+const PARTIAL_TILE_PATH = /^tile\/(entries|\d)\/([x\d/]+)\.p\/([1-9]\d*)$/;
 
 export function formatTilePath(level: number | "entries", index: number, width: number): string {
   const digits = String(index);
@@ -84,30 +92,51 @@ export class TiledLog {
   async *readEntries(): AsyncGenerator<{ logIndex: number; entry: Uint8Array; hash: Uint8Array }> {
     for (let index = 0; index * TILE_WIDTH < this.size; index++) {
       const hashes = await this.readTile(0, index);
-      const path = formatTilePath("entries", index, hashes.length);
-      const reader = new ByteReader(
-        await this.source.readFile(path, hashes.length * (2 + MAXIMUM_ENTRY_BYTE_COUNT)),
-      );
-      const entries: Uint8Array[] = [];
-      const failure = findFailure(() => {
-        for (const hash of hashes) {
-          const entry = reader.readBytes(reader.readUint(2));
-          requireCheck(
-            equalBytes(hashLeaf(entry), hash),
-            "log.bundle",
-            `entry ${entries.length} does not match its leaf hash`,
-          );
-          entries.push(entry);
-        }
-        reader.requireEnd();
-      });
-      requireCheck(!failure, "log.bundle", `${path}: ${failure?.detail}`);
+      const entries = await this.readBundle(index, hashes);
       yield* entries.map((entry, offset) => ({
         logIndex: index * TILE_WIDTH + offset,
         entry,
         hash: hashes[offset]!,
       }));
     }
+  }
+
+  /** Returns the authenticated content of `path`, if it names a partial tile or bundle in this log. */
+  async computePartialTile(path: string): Promise<Uint8Array | undefined> {
+    const [, levelName, groups = "", digits] = PARTIAL_TILE_PATH.exec(path) ?? [];
+    if (!levelName) return undefined;
+    const isBundle = levelName === "entries";
+    const level = isBundle ? 0 : Number(levelName);
+    const index = Number(groups.replace(/\D/g, ""));
+    const width = Number(digits);
+    const isCanonical = path === formatTilePath(isBundle ? "entries" : level, index, width);
+    if (!isCanonical || width > this.getTileWidth(level, index)) return undefined;
+    const hashes = await this.readTile(level, index);
+    if (!isBundle) return concatBytes(...hashes.slice(0, width));
+    const entries = (await this.readBundle(index, hashes)).slice(0, width);
+    return concatBytes(...entries.flatMap((entry) => [encodeUint(entry.length, 2), entry]));
+  }
+
+  private async readBundle(index: number, hashes: Uint8Array[]): Promise<Uint8Array[]> {
+    const path = formatTilePath("entries", index, hashes.length);
+    const reader = new ByteReader(
+      await this.source.readFile(path, hashes.length * (2 + MAXIMUM_ENTRY_BYTE_COUNT)),
+    );
+    const entries: Uint8Array[] = [];
+    const failure = findFailure(() => {
+      for (const hash of hashes) {
+        const entry = reader.readBytes(reader.readUint(2));
+        requireCheck(
+          equalBytes(hashLeaf(entry), hash),
+          "log.bundle",
+          `entry ${entries.length} does not match its leaf hash`,
+        );
+        entries.push(entry);
+      }
+      reader.requireEnd();
+    });
+    requireCheck(!failure, "log.bundle", `${path}: ${failure?.detail}`);
+    return entries;
   }
 
   private getTileWidth(level: number, index: number): number {

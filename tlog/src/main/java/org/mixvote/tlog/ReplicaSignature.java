@@ -33,14 +33,6 @@ public record ReplicaSignature(int replicaIndex, Signature signature) {
     return true;
   }
 
-  /** Rejects a decoded list that repeats a signer or is out of order. */
-  public static void requireCanonicalOrder(List<ReplicaSignature> signatures) {
-    if (!isCanonicalOrder(signatures)) {
-      throw new MalformedDataException(
-          "the signers' replica indexes are not distinct and ascending");
-    }
-  }
-
   public static void encodeList(ByteWriter writer, List<ReplicaSignature> signatures) {
     writer.writeList(signatures, (output, element) -> element.encode(output));
   }
@@ -49,7 +41,10 @@ public record ReplicaSignature(int replicaIndex, Signature signature) {
   public static List<ReplicaSignature> decodeList(ByteReader reader) {
     List<ReplicaSignature> signatures =
         reader.readList(LogIdentity.MAXIMUM_REPLICA_COUNT, ReplicaSignature::decode);
-    requireCanonicalOrder(signatures);
+    if (!isCanonicalOrder(signatures)) {
+      throw new MalformedDataException(
+          "the signers' replica indexes are not distinct and ascending");
+    }
     return signatures;
   }
 

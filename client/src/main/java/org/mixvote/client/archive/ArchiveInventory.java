@@ -5,55 +5,71 @@ import java.nio.file.FileVisitOption;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Collection;
 import java.util.Iterator;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
-import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import org.mixvote.client.board.TiledLog;
 import org.mixvote.tlog.BoardPaths;
 import org.mixvote.tlog.blob.BlobReference;
 import org.mixvote.tlog.tile.Tile;
 
-/** Compares the file names in an archive with those that its log implies. */
+/** Checks that an archive lacks no file, and holds no byte that its log does not authenticate. */
 public final class ArchiveInventory {
   private ArchiveInventory() {}
 
   /**
-   * Returns the number of files in {@code directory}.
+   * Checks every file name in {@code directory}, and the bytes that readers of {@code log} skip:
+   * partial tiles of earlier checkpoints, and signature lines of unknown keys. Returns the number
+   * of files.
    *
-   * @throws IOException naming the first file that is missing or does not belong to the board
+   * @throws IOException naming the first file that is missing, altered or not part of the board
    */
-  public static int verifyFileNames(Path directory, long logSize, Collection<BlobReference> blobs)
+  public static int verifyFiles(
+      Path directory, TiledLog log, byte[] canonicalNote, Collection<BlobReference> blobs)
       throws IOException {
     Set<Path> remainingFiles = new LinkedHashSet<>();
-    listPaths(logSize, blobs).forEach(path -> remainingFiles.add(directory.resolve(path)));
+    listPaths(log.getCheckpoint().getSize(), blobs)
+        .forEach(path -> remainingFiles.add(directory.resolve(path)));
     int fileCount = remainingFiles.size();
     try (Stream<Path> paths = Files.walk(directory, FileVisitOption.FOLLOW_LINKS)) {
       for (Iterator<Path> iterator = paths.iterator(); iterator.hasNext(); ) {
         Path path = iterator.next();
         if (!Files.isDirectory(path) && !remainingFiles.remove(path)) {
-          throw new IOException(path + ": the file does not belong to the board");
+          verifyEarlierTile(directory, path, log);
+          fileCount++;
         }
       }
     }
     if (!remainingFiles.isEmpty()) {
       throw new IOException(remainingFiles.iterator().next() + ": the file is missing");
     }
+    Path checkpointFile = directory.resolve(BoardPaths.CHECKPOINT);
+    if (!hasContent(checkpointFile, canonicalNote)) {
+      throw new IOException(
+          checkpointFile
+              + ": the file is not the canonical note, with only replicas' signatures in ascending order");
+    }
     return fileCount;
   }
 
-  /** Deletes the partial tiles of logs other than that of {@code logSize}. */
-  static void deleteSupersededTiles(Path directory, long logSize) throws IOException {
-    Set<Path> currentFiles =
-        listPaths(logSize, List.of()).stream().map(directory::resolve).collect(Collectors.toSet());
-    try (Stream<Path> paths = Files.walk(Files.createDirectories(directory.resolve("tile")))) {
-      for (Path path : paths.toList()) {
-        if (path.toString().matches(".*\\.p/[0-9]+") && !currentFiles.contains(path)) {
-          Files.delete(path);
-        }
-      }
+  static boolean hasContent(Path file, byte[] bytes) throws IOException {
+    return Files.isRegularFile(file)
+        && Files.size(file) == bytes.length
+        && Arrays.equals(Files.readAllBytes(file), bytes);
+  }
+
+  private static void verifyEarlierTile(Path directory, Path file, TiledLog log)
+      throws IOException {
+    PartialTileFile tileFile =
+        PartialTileFile.fromFile(directory, file)
+            .filter(candidate -> candidate.tile().isWithin(log.getCheckpoint().getSize()))
+            .orElseThrow(() -> new IOException(file + ": the file does not belong to the board"));
+    if (!hasContent(file, tileFile.computeContent(log))) {
+      throw new IOException(file + ": the partial tile is not a prefix of the certified tile");
     }
   }
 

@@ -1,12 +1,12 @@
 package org.mixvote.client.archive;
 
 import static java.util.Objects.requireNonNull;
+import static org.mixvote.client.archive.ArchiveInventory.hasContent;
 
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
-import java.util.Arrays;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Optional;
@@ -99,6 +99,27 @@ public final class ArchiveWriter {
       log.requirePrefix(earlier.get());
     }
     blobs.add(manifest.getRollReference());
+    writeTiles(log);
+    List<PartialTileFile> partialTiles = listPartialTiles();
+    for (PartialTileFile file : partialTiles) {
+      if (file.isRetainedAt(logSize)) {
+        writeFile(file.path(), file.computeContent(log));
+      }
+    }
+    writeBlobs();
+    DurableFiles.syncTree(directory);
+    CertifiedCheckpoint checkpoint = writeCheckpoint(identity, log.getCheckpoint());
+    for (PartialTileFile file : partialTiles) {
+      if (!file.isRetainedAt(logSize)) {
+        Files.delete(directory.resolve(file.path()));
+      }
+    }
+    ArchiveInventory.verifyFiles(directory, log, checkpoint.toNote(identity), blobs);
+    return checkpoint;
+  }
+
+  private void writeTiles(TiledLog log) throws IOException {
+    long logSize = log.getCheckpoint().getSize();
     log.scanBundles(
         0,
         (tile, entries) -> {
@@ -110,17 +131,22 @@ public final class ArchiveWriter {
         writeFile(tile.getHashPath(), Tile.encodeHashes(log.readHashes(tile)));
       }
     }
-    writeBlobs();
-    DurableFiles.syncTree(directory);
+  }
+
+  private CertifiedCheckpoint writeCheckpoint(LogIdentity identity, CertifiedCheckpoint certified)
+      throws IOException {
     // With exactly a quorum of signatures, removing any line invalidates the file.
     CertifiedCheckpoint checkpoint =
         new CertifiedCheckpoint(
-            log.getCheckpoint().checkpoint(),
-            log.getCheckpoint().signatures().subList(0, identity.getQuorumSize()));
+            certified.checkpoint(), certified.signatures().subList(0, identity.getQuorumSize()));
     DurableFiles.writeFile(directory.resolve(BoardPaths.CHECKPOINT), checkpoint.toNote(identity));
-    ArchiveInventory.deleteSupersededTiles(directory, logSize);
-    ArchiveInventory.verifyFileNames(directory, logSize, blobs);
     return checkpoint;
+  }
+
+  private List<PartialTileFile> listPartialTiles() throws IOException {
+    try (Stream<Path> files = Files.walk(Files.createDirectories(directory.resolve("tile")))) {
+      return files.flatMap(file -> PartialTileFile.fromFile(directory, file).stream()).toList();
+    }
   }
 
   private Optional<CertifiedCheckpoint> findEarlierCheckpoint(LogIdentity identity)
@@ -168,11 +194,5 @@ public final class ArchiveWriter {
       Files.createDirectories(requireNonNull(file.getParent()));
       Files.write(file, bytes);
     }
-  }
-
-  private static boolean hasContent(Path file, byte[] bytes) throws IOException {
-    return Files.isRegularFile(file)
-        && Files.size(file) == bytes.length
-        && Arrays.equals(Files.readAllBytes(file), bytes);
   }
 }

@@ -159,8 +159,11 @@ public final class Audit {
       recordCheck(
           "files",
           () ->
-              ArchiveInventory.verifyFileNames(
-                  directory.get(), snapshot.logSize(), snapshot.blobs()),
+              ArchiveInventory.verifyFiles(
+                  directory.get(),
+                  log,
+                  log.getCheckpoint().toNote(manifest.getLogIdentity()),
+                  snapshot.blobs()),
           "the archive has exactly the %s files of the board"::formatted);
     }
     recordCheck("proofs", verifier::verifyProofs, Audit::describeProofs);

@@ -137,7 +137,8 @@ public final class TiledLog {
     }
   }
 
-  private List<byte[]> readBundle(Tile tile) throws IOException {
+  /** Returns the entries under {@code tile}, which must have its width at this checkpoint. */
+  public List<byte[]> readBundle(Tile tile) throws IOException {
     List<Hash> leafHashes = readHashes(tile);
     return source.readResource(
         tile.getBundlePath(),

@@ -39,6 +39,7 @@ import org.mixvote.election.verification.ProvingTrustees;
 import org.mixvote.tlog.BoardPaths;
 import org.mixvote.tlog.blob.StoredBlob;
 import org.mixvote.tlog.checkpoint.ForkException;
+import org.mixvote.tlog.tile.Tile;
 import org.mixvote.transport.VertxFactory;
 
 /** Audits, follows and downloads boards that plain web servers publish. */
@@ -239,6 +240,56 @@ class MirrorTest {
     fork.writeArchive(mirror.directory);
     assertThatThrownBy(this::downloadArchive).isInstanceOf(ForkException.class);
     assertThat(download.resolve(BoardPaths.CHECKPOINT)).hasBinaryContent(checkpoint);
+  }
+
+  @Test
+  void downloadKeepsAndRepairsPartialTilesUntilTheFullTileExists() throws IOException {
+    Tile first = downloadAtLogSize(Tile.FULL_WIDTH + 10);
+    Tile second = downloadAtLogSize(Tile.FULL_WIDTH + 20);
+    List<String> paths =
+        List.of(
+            first.getHashPath(),
+            first.getBundlePath(),
+            second.getHashPath(),
+            second.getBundlePath());
+    Files.write(download.resolve(first.getBundlePath()), new byte[8]);
+
+    downloadAtLogSize(Tile.FULL_WIDTH + 30);
+    for (String path : paths) {
+      assertThat(download.resolve(path)).hasSameBinaryContentAs(mirror.directory.resolve(path));
+    }
+
+    // An interrupted download can leave a tile of a checkpoint that it never wrote.
+    Path unpublished = Files.createFile(download.resolve("tile/1/000.p/3"));
+    downloadAtLogSize(2 * Tile.FULL_WIDTH + 1);
+    assertThat(paths).allSatisfy(path -> assertThat(download.resolve(path)).doesNotExist());
+    assertThat(unpublished).doesNotExist();
+    assertThat(download.resolve("tile/1/000.p/1")).exists();
+  }
+
+  @Test
+  void mirrorMayServeACosignedCheckpointButAnArchiveStaysCanonical() throws IOException {
+    publishAfter(() -> run.finishElection(TALLY));
+    Path checkpoint = mirror.directory.resolve(BoardPaths.CHECKPOINT);
+    String note = Files.readString(checkpoint);
+    Files.writeString(checkpoint, note + "— witness.example AAAAAAA=\n");
+
+    downloadArchive();
+
+    assertThat(Files.readString(download.resolve(BoardPaths.CHECKPOINT))).isEqualTo(note);
+    assertTally(auditSource(openSource(mirror)));
+    assertThat(auditSource(BoardSource.openDirectory(mirror.directory)).getFailure().orElseThrow())
+        .contains(checkpoint + ": the file is not the canonical note");
+  }
+
+  /** Returns the last tile of level 0. */
+  private Tile downloadAtLogSize(int logSize) throws IOException {
+    while (run.driver.getLog().size() < logSize) {
+      run.driver.advanceUptime(1);
+    }
+    run.writeArchive(mirror.directory);
+    downloadArchive();
+    return Tile.of(0, logSize / Tile.FULL_WIDTH, logSize);
   }
 
   /** Runs the next of {@code events} whenever the follower waits; it must not outlast them. */

@@ -10,6 +10,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
@@ -27,6 +28,7 @@ import org.mixvote.election.participant.TrusteeId;
 import org.mixvote.election.result.QuestionTally;
 import org.mixvote.election.result.Tally;
 import org.mixvote.election.testing.ElectionDriver;
+import org.mixvote.election.testing.TestArchive;
 import org.mixvote.election.testing.TestElection;
 import org.mixvote.election.verification.ProvingTrustees;
 import org.mixvote.election.verification.TranscriptReport;
@@ -70,17 +72,28 @@ class AuditTest {
     driver.advanceUptime(600 * MANIFEST.getTimeouts().maximumTickGapMs());
     runElection();
     trustees.certifyTally(TALLY);
+    // Earlier checkpoints leave partial tiles of two levels and a partial bundle.
+    new TestArchive(ELECTION, archive).writeLog(driver.getLog().subList(0, 300));
+    new TestArchive(ELECTION, archive).writeLog(driver.getLog().subList(0, 520));
     writeArchive();
     List<Path> files = Directories.listFiles(archive);
-    assertThat(files).contains(archive.resolve("tile/0/001"), archive.resolve("tile/1/000.p/2"));
+    List<Path> earlierTiles =
+        Stream.of("tile/1/000.p/1", "tile/0/002.p/8", "tile/entries/002.p/8")
+            .map(archive::resolve)
+            .toList();
+    assertThat(files)
+        .contains(archive.resolve("tile/0/001"), archive.resolve("tile/1/000.p/2"))
+        .containsAll(earlierTiles);
     for (Path file : files) {
       byte[] original = Files.readAllBytes(file);
       for (byte[] altered : alterContent(original)) {
         Files.write(file, altered);
         assertArchiveFails(file + ":");
       }
-      Files.delete(file);
-      assertArchiveFails(file + ":");
+      if (!earlierTiles.contains(file)) {
+        Files.delete(file);
+        assertArchiveFails(file + ":");
+      }
       Files.write(file, original);
     }
     assertThat(auditArchive().isVerified()).isTrue();
@@ -96,7 +109,8 @@ class AuditTest {
         List.of(
             ".hidden",
             "tile/entries/001",
-            "tile/0/000.p/1",
+            "tile/0/000.p/255",
+            "tile/0/000.p/01",
             BoardPaths.getChunkPath(MANIFEST.getRollReference().id(), 1))) {
       Path file = Files.createFile(archive.resolve(path));
       assertArchiveFails(file + ": the file does not belong");

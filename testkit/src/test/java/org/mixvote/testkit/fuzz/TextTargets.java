@@ -1,6 +1,7 @@
 package org.mixvote.testkit.fuzz;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.mixvote.testkit.fuzz.FuzzTarget.ofCanonicalFormat;
 import static org.mixvote.testkit.fuzz.Samples.HASH;
@@ -8,9 +9,15 @@ import static org.mixvote.testkit.fuzz.Samples.invokeMethod;
 import static org.mixvote.testkit.fuzz.Samples.listSamples;
 
 import io.vertx.core.buffer.Buffer;
+import java.nio.ByteBuffer;
+import java.nio.charset.CharacterCodingException;
+import java.util.Arrays;
+import java.util.Base64;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Function;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import org.mixvote.administration.draft.ElectionTimes;
 import org.mixvote.cli.node.NodeFile;
 import org.mixvote.client.receipt.Evidence;
@@ -56,14 +63,14 @@ final class TextTargets {
                 List.of(statements.getFirst().toBase64())));
     return List.of(
         ofCanonicalFormat("manifest", List.of(MANIFEST), Manifest::decode, Manifest::toBytes),
-        ofCanonicalFormat(
+        createNoteTarget(
             "note",
-            List.of(receipt.getCheckpoint()),
+            receipt.getCheckpoint(),
             input -> CertifiedCheckpoint.parseNote(IDENTITY, input),
             value -> value.toNote(IDENTITY)),
-        ofCanonicalFormat(
+        createNoteTarget(
             "receipt",
-            List.of(receipt),
+            receipt,
             input -> Receipt.parseText(IDENTITY, input),
             value -> value.toText(IDENTITY)),
         ofCanonicalFormat(
@@ -125,6 +132,39 @@ final class TextTargets {
         createJsonTarget("client.audit.AuditState", 1, HASH, "note", 1L, HASH, List.of(HASH)),
         createJsonTarget(
             "administration.registrar.RegistrarDirectory$SignedRollRecord", 1, HASH, HASH));
+  }
+
+  /**
+   * Creates a target whose accepted inputs must encode to the same bytes again, but without unknown
+   * keys' signature lines and with the others sorted.
+   */
+  private static <T> FuzzTarget createNoteTarget(
+      String name, T sample, Function<byte[], T> parser, Function<T, byte[]> encoder) {
+    byte[] seed = encoder.apply(sample);
+    byte[] cosignedSeed = (new String(seed, UTF_8) + "— witness AAAAAAA=\n").getBytes(UTF_8);
+    return new FuzzTarget(
+        name,
+        List.of(seed, cosignedSeed),
+        input -> assertThat(encoder.apply(parser.apply(input))).isEqualTo(canonicalizeNote(input)));
+  }
+
+  private static byte[] canonicalizeNote(byte[] input) throws CharacterCodingException {
+    String text = UTF_8.newDecoder().decode(ByteBuffer.wrap(input)).toString();
+    int signatureOffset = text.lastIndexOf("\n\n") + 2;
+    StringBuilder expected = new StringBuilder(text.substring(0, signatureOffset));
+    for (int index = 0; index < IDENTITY.getReplicaCount(); index++) {
+      String keyName = "mixvote/replica/" + index;
+      Hash keyHash =
+          Hash.compute((keyName + "\n\1").getBytes(UTF_8), IDENTITY.getReplicaKey(index).toBytes());
+      Matcher line = Pattern.compile("(?md)^— " + keyName + " (.+)\n").matcher(text);
+      while (line.find()) {
+        if (Arrays.equals(
+            Base64.getDecoder().decode(line.group(1)), 0, 4, keyHash.toBytes(), 0, 4)) {
+          expected.append(line.group());
+        }
+      }
+    }
+    return expected.toString().getBytes(UTF_8);
   }
 
   private static FuzzTarget createJsonTarget(String className, Object... components) {

@@ -9,8 +9,8 @@ import org.mixvote.tlog.ReplicaSignature;
 
 /** A checkpoint with replicas' signatures. It proves nothing until {@link #verify} has passed. */
 public record CertifiedCheckpoint(Checkpoint checkpoint, List<ReplicaSignature> signatures) {
-  /** Limit on both the note and the binary encoding. */
-  public static final int MAXIMUM_BYTE_COUNT = 16 * 1024;
+  /** Limit on a note: it fits every replica's signature and 16 cosignatures of 5,000 bytes. */
+  public static final int MAXIMUM_BYTE_COUNT = 128 * 1024;
 
   public CertifiedCheckpoint {
     signatures = ReplicaSignature.sort(signatures);
@@ -20,12 +20,13 @@ public record CertifiedCheckpoint(Checkpoint checkpoint, List<ReplicaSignature> 
     return new CertifiedCheckpoint(Checkpoint.decode(reader), ReplicaSignature.decodeList(reader));
   }
 
-  /** Parses the output of {@link #toNote}, and nothing else. It does not verify the signatures. */
+  /**
+   * Parses a note without verifying its signatures. Signature lines may have any order, and those
+   * of unknown keys are dropped, so {@link #toNote} of the result is the canonical form of {@code
+   * note}.
+   */
   public static CertifiedCheckpoint parseNote(LogIdentity identity, byte[] note) {
-    TextReader reader = new TextReader("checkpoint", note, MAXIMUM_BYTE_COUNT);
-    CertifiedCheckpoint parsed = SignedNote.parseNote(identity, "checkpoint", note);
-    reader.requireCanonical(parsed.toNote(identity));
-    return parsed;
+    return SignedNote.parseNote(identity, note);
   }
 
   public long getSize() {

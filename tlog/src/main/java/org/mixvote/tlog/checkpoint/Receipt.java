@@ -16,8 +16,8 @@ import org.mixvote.tlog.merkle.MerkleProofs;
 
 /** An entry with its inclusion proof and checkpoint. It proves nothing until it is verified. */
 public final class Receipt {
-  /** Limit on both the text and the binary encoding. */
-  public static final int MAXIMUM_BYTE_COUNT = 128 * 1024;
+  /** Limit on the text: it fits the largest entry and the largest note. */
+  public static final int MAXIMUM_BYTE_COUNT = 256 * 1024;
 
   private static final int TYPICAL_BYTE_COUNT = 1536;
   private static final String HEADER = "c2sp.org/tlog-proof@v1";
@@ -35,7 +35,10 @@ public final class Receipt {
     this.checkpoint = checkpoint;
   }
 
-  /** Parses the output of {@link #toText}, and nothing else. */
+  /**
+   * Parses the output of {@link #toText}, with any note that {@link CertifiedCheckpoint#parseNote}
+   * accepts.
+   */
   public static Receipt parseText(LogIdentity identity, byte[] text) {
     TextReader reader = new TextReader("receipt", text, MAXIMUM_BYTE_COUNT);
     if (!reader.readLine(HEADER).isEmpty()) {
@@ -47,13 +50,10 @@ public final class Receipt {
     for (String line = reader.readLine(""); !line.isEmpty(); line = reader.readLine("")) {
       proof.add(Hash.fromBytes(reader.parseBase64(line)));
     }
+    byte[] note = reader.readRemainingBytes();
     Receipt receipt =
-        new Receipt(
-            entry,
-            index,
-            proof,
-            SignedNote.parseNote(identity, "receipt", reader.readRemainingBytes()));
-    reader.requireCanonical(receipt.toText(identity));
+        new Receipt(entry, index, proof, CertifiedCheckpoint.parseNote(identity, note));
+    reader.requireCanonical(receipt.formatText(note));
     return receipt;
   }
 
@@ -93,12 +93,15 @@ public final class Receipt {
 
   /** Returns this receipt in the format of c2sp.org/tlog-proof, with the entry as extra data. */
   public byte[] toText(LogIdentity identity) {
+    return formatText(checkpoint.toNote(identity));
+  }
+
+  private byte[] formatText(byte[] note) {
     StringBuilder text = new StringBuilder(TYPICAL_BYTE_COUNT).append(HEADER);
     text.append("\nextra ").append(TextReader.encodeBase64(entry));
     text.append("\nindex ").append(index).append('\n');
     proof.forEach(hash -> text.append(TextReader.encodeBase64(hash.toBytes())).append('\n'));
     byte[] head = text.append('\n').toString().getBytes(UTF_8);
-    byte[] note = checkpoint.toNote(identity);
     return ByteBuffer.allocate(head.length + note.length).put(head).put(note).array();
   }
 }

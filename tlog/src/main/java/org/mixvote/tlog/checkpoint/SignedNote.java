@@ -6,23 +6,16 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicReferenceArray;
-import org.mixvote.common.ByteReader;
 import org.mixvote.common.ByteWriter;
 import org.mixvote.common.Hash;
 import org.mixvote.common.MalformedDataException;
 import org.mixvote.common.VerificationException;
 import org.mixvote.tlog.LogIdentity;
-import org.mixvote.tlog.ReplicaSignature;
-import org.mixvote.tlog.key.Signature;
 
 /** The c2sp.org/signed-note encoding of a certified checkpoint. */
 final class SignedNote {
-  private static final String KEY_NAME_PREFIX = "mixvote/replica/";
-  private static final String SIGNATURE_PREFIX = "— " + KEY_NAME_PREFIX;
-  private static final byte[] NEWLINE_AND_ED25519_TYPE = {'\n', 1};
-  private static final int KEY_ID_BYTE_COUNT = 4;
-
   private static final int CACHE_SLOT_COUNT = 256;
+  private static final int MAXIMUM_CACHED_BYTE_COUNT = 16 * 1024;
 
   @SuppressWarnings("ArrayRecordComponent") // A private carrier that is never compared.
   private record Encoding(LogIdentity identity, CertifiedCheckpoint certified, byte[] note) {}
@@ -41,38 +34,36 @@ final class SignedNote {
     if (encoding == null
         || !encoding.certified().equals(certified)
         || !encoding.identity().equals(identity)) {
-      encoding =
-          new Encoding(identity, certified, formatLines(identity, certified).getBytes(UTF_8));
+      List<SignatureLine> lines =
+          certified.signatures().stream()
+              .map(signature -> SignatureLine.of(identity, signature))
+              .toList();
+      encoding = new Encoding(identity, certified, formatLines(certified.checkpoint(), lines));
       FORMATTED.set(slot, encoding);
     }
     return encoding.note().clone();
   }
 
-  /** Parses {@code note}, which the caller must still check for canonical form. */
-  static CertifiedCheckpoint parseNote(LogIdentity identity, String formatName, byte[] note) {
+  static CertifiedCheckpoint parseNote(LogIdentity identity, byte[] note) {
     int slot = Math.floorMod(Arrays.hashCode(note), CACHE_SLOT_COUNT);
     Encoding encoding = PARSED.get(slot);
     if (encoding == null
         || !Arrays.equals(encoding.note(), note)
         || !encoding.identity().equals(identity)) {
-      TextReader reader = new TextReader(formatName, note, CertifiedCheckpoint.MAXIMUM_BYTE_COUNT);
+      TextReader reader =
+          new TextReader("checkpoint", note, CertifiedCheckpoint.MAXIMUM_BYTE_COUNT);
       encoding = new Encoding(identity, parseLines(identity, reader), note.clone());
-      PARSED.set(slot, encoding);
+      if (note.length <= MAXIMUM_CACHED_BYTE_COUNT) {
+        PARSED.set(slot, encoding);
+      }
     }
     return encoding.certified();
   }
 
-  private static String formatLines(LogIdentity identity, CertifiedCheckpoint certified) {
-    StringBuilder note = new StringBuilder(new String(certified.checkpoint().toNoteText(), UTF_8));
-    note.append('\n');
-    for (ReplicaSignature signature : certified.signatures()) {
-      ByteWriter field =
-          new ByteWriter().writeBytes(computeKeyId(identity, signature.replicaIndex()));
-      signature.signature().encode(field);
-      note.append(SIGNATURE_PREFIX).append(signature.replicaIndex()).append(' ');
-      note.append(TextReader.encodeBase64(field.toBytes())).append('\n');
-    }
-    return note.toString();
+  private static byte[] formatLines(Checkpoint checkpoint, List<SignatureLine> lines) {
+    ByteWriter note = new ByteWriter().writeBytes(checkpoint.toNoteText()).writeUint8('\n');
+    lines.forEach(line -> note.writeBytes(line.toText().getBytes(UTF_8)));
+    return note.toBytes();
   }
 
   private static CertifiedCheckpoint parseLines(LogIdentity identity, TextReader reader) {
@@ -82,12 +73,25 @@ final class SignedNote {
     if (!reader.readLine("").isEmpty()) {
       throw new MalformedDataException("checkpoint has no empty line after its root");
     }
-    List<ReplicaSignature> signatures = new ArrayList<>();
+    Checkpoint checkpoint = new Checkpoint(identity.logId(), size, root);
+    List<SignatureLine> lines = parseSignatureLines(reader);
+    reader.requireCanonical(formatLines(checkpoint, lines));
+    return new CertifiedCheckpoint(
+        checkpoint,
+        lines.stream().flatMap(line -> line.findReplicaSignature(identity).stream()).toList());
+  }
+
+  private static List<SignatureLine> parseSignatureLines(TextReader reader) {
+    List<SignatureLine> lines = new ArrayList<>();
     while (reader.hasLine()) {
-      signatures.add(parseSignature(identity, reader));
+      lines.add(SignatureLine.parseLine(reader));
     }
-    ReplicaSignature.requireCanonicalOrder(signatures);
-    return new CertifiedCheckpoint(new Checkpoint(identity.logId(), size, root), signatures);
+    // c2sp.org/tlog-checkpoint forbids a repeated key, known or not.
+    if (lines.stream().map(SignatureLine::getSigner).distinct().count() < lines.size()) {
+      throw new MalformedDataException(
+          "the keys of the checkpoint's signature lines are not distinct");
+    }
+    return lines;
   }
 
   static void requireLogId(LogIdentity identity, Hash logId) {
@@ -96,27 +100,5 @@ final class SignedNote {
           "checkpoint.origin",
           "the checkpoint belongs to log %s, expected %s".formatted(logId, identity.logId()));
     }
-  }
-
-  private static ReplicaSignature parseSignature(LogIdentity identity, TextReader reader) {
-    String[] fields = reader.readLine(SIGNATURE_PREFIX).split(" ", 2);
-    if (fields.length != 2) {
-      throw new MalformedDataException("checkpoint has a signature line without a signature");
-    }
-    int replicaIndex = (int) reader.parseDecimal(fields[0], identity.getReplicaCount() - 1L);
-    ByteReader field = new ByteReader(reader.parseBase64(fields[1]));
-    if (!Arrays.equals(field.readBytes(KEY_ID_BYTE_COUNT), computeKeyId(identity, replicaIndex))) {
-      throw new MalformedDataException("checkpoint has a wrong key id for replica " + replicaIndex);
-    }
-    return new ReplicaSignature(replicaIndex, Signature.decode(field));
-  }
-
-  private static byte[] computeKeyId(LogIdentity identity, int replicaIndex) {
-    Hash hash =
-        Hash.compute(
-            (KEY_NAME_PREFIX + replicaIndex).getBytes(UTF_8),
-            NEWLINE_AND_ED25519_TYPE,
-            identity.getReplicaKey(replicaIndex).toBytes());
-    return Arrays.copyOf(hash.toBytes(), KEY_ID_BYTE_COUNT);
   }
 }

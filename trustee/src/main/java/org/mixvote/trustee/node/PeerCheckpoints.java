@@ -8,6 +8,7 @@ import org.mixvote.election.manifest.Manifest;
 import org.mixvote.election.participant.AddressSource;
 import org.mixvote.election.participant.TrusteeId;
 import org.mixvote.tlog.BoardPaths;
+import org.mixvote.tlog.checkpoint.CertifiedCheckpoint;
 import org.mixvote.tlog.key.SigningKey;
 import org.mixvote.transport.Futures;
 import org.mixvote.transport.NodeTls;
@@ -17,7 +18,6 @@ import org.mixvote.trustee.checkpoint.CheckpointComparison;
 
 /** Fetches checkpoints from other trustees' node listeners, over one short connection each. */
 final class PeerCheckpoints implements CheckpointComparison.NoteFetcher {
-  private static final int MAXIMUM_NOTE_BYTE_COUNT = 1 << 16;
   private static final Duration REQUEST_TIMEOUT = Duration.ofSeconds(20);
 
   private final Vertx vertx;
@@ -38,7 +38,10 @@ final class PeerCheckpoints implements CheckpointComparison.NoteFetcher {
         tls.configureClient(new HttpClientOptions(), manifest.getIdentity(peer).signingKey());
     try (HttpEndpoint endpoint = HttpEndpoint.open(vertx, addresses.getNodeUrl(peer), options, 1)) {
       return Futures.await(
-              endpoint.get("/" + BoardPaths.CHECKPOINT, MAXIMUM_NOTE_BYTE_COUNT, REQUEST_TIMEOUT))
+              endpoint.get(
+                  "/" + BoardPaths.CHECKPOINT,
+                  CertifiedCheckpoint.MAXIMUM_BYTE_COUNT,
+                  REQUEST_TIMEOUT))
           .getBody();
     } catch (HttpStatusException exception) {
       throw new IOException(exception.getMessage(), exception);
