@@ -13,3 +13,6 @@ the restarted machine could reset. Killing a process closes its sockets, so no s
 **Measured** once on two VMs, with one pending request from each version to a server that never answers. After the server's
 power loss the new client failed within a second; the old one was still waiting after 20 s. The election was not repeated, so
 the cause of its stall is inferred from the code.
+
+**Question for several machines.** Does an election stall without keep-alive, and not with it, when the replicas' machine loses power
+during the mixer's upload? Expected with keep-alive: the first lease is accepted, and no receipt is missing.

@@ -46,7 +46,7 @@ public record Fault(
     return switch (action) {
       case KILL, PAUSE, PARTITION, FILL_DISK -> true;
       case STALL -> timeoutFraction == null;
-      case RESTART, SNAPSHOT_DISK, WITHHOLD, CHEAT, RUN_TWICE -> false;
+      case RESTART, SNAPSHOT_DISK, WITHHOLD, CHEAT, RUN_TWICE, FLOOD -> false;
     };
   }
 }

@@ -11,7 +11,8 @@ public enum FaultAction {
   WITHHOLD,
   CHEAT,
   FILL_DISK,
-  RUN_TWICE;
+  RUN_TWICE,
+  FLOOD;
 
   /** Returns whether the node's own code deviates from the protocol. */
   public boolean isByzantine() {

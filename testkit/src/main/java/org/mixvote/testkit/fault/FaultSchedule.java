@@ -74,6 +74,9 @@ public record FaultSchedule(int replicaCount, int mixerCount, List<Fault> faults
     if (action == FaultAction.RUN_TWICE && role != Role.MIXER) {
       throw fault.getField("role").createError("mixer for the action run_twice");
     }
+    if (action == FaultAction.FLOOD && role != Role.REPLICA) {
+      throw fault.getField("role").createError("replica for the action flood");
+    }
     Integer pendingBallotCount = findInteger(fault, "pending_ballot_count");
     if (pendingBallotCount != null && role != Role.REPLICA) {
       throw fault.getField("role").createError("replica for the key pending_ballot_count");

@@ -15,9 +15,6 @@ import org.mixvote.testkit.history.format.Trustee;
  * docs/specification and uses no other mixvote code, so it does not inherit the servers' bugs.
  */
 public final class HistoryChecker {
-  /** Above this roll size times shuffle count, this package's slow arithmetic is left out. */
-  private static final long MAXIMUM_PROOF_WORK = 500_000;
-
   private final Path directory;
   private final Violations violations;
   private final Archive archive;
@@ -74,14 +71,6 @@ public final class HistoryChecker {
           accusation);
     }
     new EntryChecker(archive, election, violations).checkEntries();
-    checkProofs(results);
-  }
-
-  private void checkProofs(List<Entry> results) {
-    if ((long) archive.getRollSize() * election.cascade.shuffles.size() > MAXIMUM_PROOF_WORK) {
-      System.err.println("the history checker skips the proofs of an election of this size");
-      return;
-    }
     new ShuffleChecker(archive, election).checkShuffles(violations);
     if (!results.isEmpty()) {
       new DecryptionChecker(archive, election).checkResults(results, violations);

@@ -4,6 +4,9 @@ import static java.util.Map.entry;
 
 import java.util.BitSet;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
 import org.bouncycastle.math.ec.ECPoint;
 import org.mixvote.testkit.history.format.Archive;
 import org.mixvote.testkit.history.format.Ciphertexts;
@@ -14,6 +17,9 @@ import org.mixvote.testkit.history.proof.ShuffleProofs;
 
 /** Verifies every decided shuffle, and compares the result with the board's decision. */
 final class ShuffleChecker {
+  /** A bound on the points, scalars and byte trees that verifying one shuffle keeps alive. */
+  private static final long HEAP_BYTES_PER_VOTER = 5000;
+
   private final Archive archive;
   private final ElectionModel election;
   private final ShuffleProofs proofs;
@@ -25,8 +31,21 @@ final class ShuffleChecker {
   }
 
   void checkShuffles(Violations violations) {
-    List.copyOf(election.cascade.shuffles.values()).parallelStream()
-        .forEach(shuffle -> checkShuffle(shuffle, violations));
+    try (ExecutorService threads = Executors.newFixedThreadPool(computeThreadCount())) {
+      election.cascade.shuffles.values().stream()
+          .map(
+              shuffle ->
+                  CompletableFuture.runAsync(() -> checkShuffle(shuffle, violations), threads))
+          .toList()
+          .forEach(CompletableFuture::join);
+    }
+  }
+
+  /** Returns how many shuffles fit in the heap at once; the log takes as much as one more. */
+  private int computeThreadCount() {
+    Runtime runtime = Runtime.getRuntime();
+    long shuffleCount = runtime.maxMemory() / (HEAP_BYTES_PER_VOTER * archive.getRollSize());
+    return Math.clamp(shuffleCount - 1, 1, runtime.availableProcessors());
   }
 
   private void checkShuffle(Entry shuffle, Violations violations) {

@@ -11,7 +11,7 @@ import org.mixvote.transport.VertxFactory;
 import org.mixvote.transport.http.HttpEndpoint;
 
 /**
- * Builds a backlog at one replica by sending it copies of ballots, which voters would otherwise
+ * Builds a backlog at replicas by sending them copies of ballots, which voters would otherwise
  * spread over all replicas. Replies are ignored. Thread-safe.
  */
 final class BacklogSender implements AutoCloseable {
@@ -23,11 +23,11 @@ final class BacklogSender implements AutoCloseable {
 
   private final Vertx vertx = VertxFactory.createVertx(3);
   private final Map<URI, HttpEndpoint> endpoints = new HashMap<>();
-  private int requestCount;
+  private final Map<URI, Integer> requestCounts = new HashMap<>();
 
   synchronized void sendCopy(URI replicaUrl, Ballot ballot) {
-    if (++requestCount % REQUESTS_PER_ENDPOINT == 0) {
-      endpoints.clear();
+    if (requestCounts.merge(replicaUrl, 1, Integer::sum) % REQUESTS_PER_ENDPOINT == 0) {
+      endpoints.remove(replicaUrl);
     }
     var _ =
         endpoints

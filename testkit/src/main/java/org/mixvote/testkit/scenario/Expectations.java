@@ -31,6 +31,7 @@ import org.mixvote.rehearsal.cluster.ClusterDirectory;
  * @param omittedMixers exactly the mixers without an accepted shuffle
  * @param awaitedNodes unless empty, exactly the nodes that the status named during one long wait
  * @param expiredLeaseCount if present, exactly how many leases expired
+ * @param casting what voters must have experienced while they cast
  */
 record Expectations(
     String outcome,
@@ -38,7 +39,8 @@ record Expectations(
     Set<String> removedDealers,
     Set<String> omittedMixers,
     Set<String> awaitedNodes,
-    Optional<Integer> expiredLeaseCount) {
+    Optional<Integer> expiredLeaseCount,
+    CastingExpectations casting) {
   private static final int MAXIMUM_NODE_COUNT =
       Manifest.MAXIMUM_MIXER_COUNT + Manifest.MAXIMUM_REPLICA_COUNT;
 
@@ -50,7 +52,9 @@ record Expectations(
             "removed_dealers",
             "omitted_mixers",
             "awaited_nodes",
-            "expired_lease_count"));
+            "expired_lease_count",
+            "refusal_seconds",
+            "maximum_receipt_gap_ms"));
     return new Expectations(
         expected.getField("outcome").toText(),
         parseNodes(expected, "accused_nodes"),
@@ -59,7 +63,8 @@ record Expectations(
         parseNodes(expected, "awaited_nodes"),
         expected
             .findField("expired_lease_count")
-            .map(count -> count.toInteger(0, Integer.MAX_VALUE)));
+            .map(count -> count.toInteger(0, Integer.MAX_VALUE)),
+        CastingExpectations.parseExpectations(expected));
   }
 
   List<String> listFailures(ScenarioReport report, ClusterDirectory directory) throws IOException {
@@ -67,6 +72,7 @@ record Expectations(
     report
         .unfiredFaults()
         .forEach(fault -> failures.add("fault " + fault.faultIndex() + " did not fire"));
+    failures.addAll(casting.listFailures(directory.getHistoryFile()));
     if (!awaitedNodes.isEmpty()
         && report.longWaits().stream()
             .noneMatch(nodes -> formatNodes(nodes.stream()).equals(awaitedNodes))) {

@@ -1,6 +1,8 @@
 package org.mixvote.testkit.scenario;
 
 import com.fasterxml.jackson.databind.json.JsonMapper;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import java.io.File;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -19,7 +21,10 @@ import org.mixvote.testkit.scenario.cluster.JsonLines;
 /** A committed scenario: a {@code faults.json} with the keys {@code load} and {@code expected}. */
 record ScenarioDefinition(Path file, Load load, Expectations expectations) {
   private static final String SUFFIX = ".json";
+  private static final String ELECTION_FILE_NAME = "election.json";
   private static final int LISTED_ROLL_SIZE = 20;
+  private static final int DEFAULT_REVOTE_COUNT = 8;
+  private static final int MAXIMUM_REVOTE_COUNT = 10_000;
 
   /** Writes {@code election.json} and {@code votes.csv}. */
   @FunctionalInterface
@@ -70,12 +75,32 @@ record ScenarioDefinition(Path file, Load load, Expectations expectations) {
     return expectations.listFailures(report, new ClusterDirectory(dataDirectory));
   }
 
+  /** Returns the load of {@link #parseVotes} under the revoting rules that {@code load} sets. */
   private static Load parseLoad(Document load) {
+    Load votes = parseVotes(load);
+    JsonMapper mapper = new JsonMapper();
+    ObjectNode rules = mapper.createObjectNode();
+    load.findField("revoting_allowed")
+        .ifPresent(value -> rules.put("revoting_allowed", value.toBoolean()));
+    load.findField("revote_interval_ms")
+        .ifPresent(value -> rules.put("revote_interval_ms", value.toInteger(0, Integer.MAX_VALUE)));
+    return directory -> {
+      votes.writeFiles(directory);
+      File file = directory.resolve(ELECTION_FILE_NAME).toFile();
+      mapper.writeValue(file, mapper.readValue(file, ObjectNode.class).setAll(rules));
+    };
+  }
+
+  private static Load parseVotes(Document load) {
     Optional<Document> answers = load.findField("answers");
     if (answers.isPresent()) {
       List<String> choices =
           answers.get().toList(0, LISTED_ROLL_SIZE).stream().map(Document::toText).toList();
-      return directory -> writeListedAnswers(choices, directory);
+      int revoteCount =
+          load.findField("revote_count")
+              .map(count -> count.toInteger(0, MAXIMUM_REVOTE_COUNT))
+              .orElse(DEFAULT_REVOTE_COUNT);
+      return directory -> writeListedAnswers(choices, revoteCount, directory);
     }
     int voterCount = load.getField("voter_count").toInteger(1, Roll.MAXIMUM_SIZE);
     int rate = load.getField("rate").toInteger(1, Integer.MAX_VALUE);
@@ -85,10 +110,14 @@ record ScenarioDefinition(Path file, Load load, Expectations expectations) {
             WorkloadGenerator.generateWorkload(voterCount, rate, seed), directory);
   }
 
-  /** Voter i revotes 8 / (i + 1) times, and ends with {@code answers[i]}: yes, no or blank. */
-  private static void writeListedAnswers(List<String> answers, Path directory) throws IOException {
+  /**
+   * Voter i revotes {@code revoteCount} / (i + 1) times, and ends with {@code answers[i]}: yes, no
+   * or blank.
+   */
+  private static void writeListedAnswers(List<String> answers, int revoteCount, Path directory)
+      throws IOException {
     Files.writeString(
-        directory.resolve("election.json"),
+        directory.resolve(ELECTION_FILE_NAME),
         """
         {"roll_size": %s, "revoting_allowed": true, "close_time_ms": 2000,
          "questions": [{"id": "bridge", "choices": ["yes", "no"]}]}
@@ -97,7 +126,7 @@ record ScenarioDefinition(Path file, Load load, Expectations expectations) {
     StringBuilder rows = new StringBuilder("time_ms,voter,action,bridge\n");
     for (int voter = 0; voter < answers.size(); voter++) {
       String prefix = "%s,%s,cast,".formatted(50 * voter, voter);
-      rows.repeat(prefix + "yes\n", 8 / (voter + 1));
+      rows.repeat(prefix + "yes\n", revoteCount / (voter + 1));
       rows.append(prefix).append(answers.get(voter).replace("blank", "")).append('\n');
     }
     Files.writeString(directory.resolve("votes.csv"), rows);

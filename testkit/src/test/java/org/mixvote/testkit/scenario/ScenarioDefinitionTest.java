@@ -32,7 +32,7 @@ class ScenarioDefinitionTest {
       ScenarioDefinition.readDefinition(DEFINITIONS, name).writeWorkload(directory.resolve(name));
       assertThat(
               WorkloadReader.readWorkload(directory.resolve(name)).getElection().revotingAllowed())
-          .isTrue();
+          .isEqualTo(!name.equals("revoting-off"));
       faults.addAll(FaultSchedule.readSchedule(directory.resolve(name)).faults());
     }
     assertThat(faults).map(Fault::action).contains(FaultAction.values());

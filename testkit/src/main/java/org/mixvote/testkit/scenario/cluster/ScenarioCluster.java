@@ -116,6 +116,7 @@ public final class ScenarioCluster implements FaultTarget, AutoCloseable {
                 progress));
       }
       case STALL, WITHHOLD, CHEAT -> {} // The node enacts these itself.
+      case FLOOD -> {} // The node is now among the injector's backlog targets.
     }
     return approximation;
   }
@@ -132,7 +133,7 @@ public final class ScenarioCluster implements FaultTarget, AutoCloseable {
       case PARTITION -> network.leaveGroup(node);
       case FILL_DISK -> limitFileSize(node, "unlimited");
       case RUN_TWICE -> stopTwin(node);
-      case RESTART, SNAPSHOT_DISK, STALL, WITHHOLD, CHEAT -> {}
+      case RESTART, SNAPSHOT_DISK, STALL, WITHHOLD, CHEAT, FLOOD -> {}
     }
   }
 

@@ -144,11 +144,12 @@ public final class FaultInjector {
                         && isDue(run, FaultRun.NO_DEADLINE - 1)));
   }
 
-  /** Returns the replicas whose due faults still wait for their {@code pendingBallotCount}. */
+  /**
+   * Returns the flooded replicas, and those whose due faults await a {@code pendingBallotCount}.
+   */
   public synchronized List<TrusteeId> listBacklogTargets() {
     return runs.stream()
-        .filter(run -> run.fault.pendingBallotCount() != null && run.state == State.PENDING)
-        .filter(run -> isDue(run, clockMs.getAsLong()))
+        .filter(run -> run.needsBacklog() && isDue(run, clockMs.getAsLong()))
         .map(run -> run.node)
         .toList();
   }

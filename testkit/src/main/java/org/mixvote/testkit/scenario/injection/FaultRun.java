@@ -54,6 +54,11 @@ final class FaultRun {
     return state == State.PENDING || state == State.ARMED;
   }
 
+  boolean needsBacklog() {
+    return (fault.pendingBallotCount() != null && state == State.PENDING)
+        || (fault.action() == FaultAction.FLOOD && state == State.ACTIVE);
+  }
+
   boolean isInForce() {
     return state == State.ARMED || state == State.ACTIVE;
   }

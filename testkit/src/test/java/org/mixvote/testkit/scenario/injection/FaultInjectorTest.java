@@ -45,6 +45,16 @@ class FaultInjectorTest {
   }
 
   @Test
+  void floodedReplicaIsABacklogTargetOnlyForTheDuration() throws Exception {
+    startSchedule("voting 100 replica 2 flood, 'duration_ms': 50");
+    assertThat(injector.listBacklogTargets()).isEmpty();
+    advanceTo(140);
+    assertThat(injector.listBacklogTargets()).containsExactly(TrusteeId.ofReplica(2));
+    advanceTo(150);
+    assertThat(injector.listBacklogTargets()).isEmpty();
+  }
+
+  @Test
   void overlappingFaultsEndWithTheLastOne() throws Exception {
     startSchedule(
         "voting 10 mixer 1 pause, 'duration_ms': 50", "voting 20 mixer 1 pause, 'duration_ms': 80");
