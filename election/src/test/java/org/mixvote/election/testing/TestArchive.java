@@ -12,7 +12,6 @@ import org.mixvote.math.Parallelism;
 import org.mixvote.tlog.BoardPaths;
 import org.mixvote.tlog.LogIdentity;
 import org.mixvote.tlog.blob.Blob;
-import org.mixvote.tlog.merkle.MemoryTree;
 import org.mixvote.tlog.merkle.MerkleHash;
 import org.mixvote.tlog.tile.EntryBundle;
 import org.mixvote.tlog.tile.Tile;

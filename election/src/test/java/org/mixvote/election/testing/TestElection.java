@@ -43,7 +43,6 @@ import org.mixvote.tlog.blob.BlobReference;
 import org.mixvote.tlog.blob.StoredBlob;
 import org.mixvote.tlog.checkpoint.CertifiedCheckpoint;
 import org.mixvote.tlog.checkpoint.Checkpoint;
-import org.mixvote.tlog.merkle.MemoryTree;
 
 /**
  * A manifest with every participant's and voter's secret, all deterministic. It has two registrars

@@ -8,11 +8,11 @@ import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.mixvote.common.Hash;
 import org.mixvote.election.participant.Role;
+import org.mixvote.election.testing.MemoryTree;
 import org.mixvote.election.testing.TestElection;
 import org.mixvote.tlog.LogReader;
 import org.mixvote.tlog.checkpoint.CertifiedCheckpoint;
 import org.mixvote.tlog.entry.Tick;
-import org.mixvote.tlog.merkle.MemoryTree;
 import org.mixvote.tlog.merkle.MerkleHash;
 
 /** A log in memory whose every append is certified by all replicas. */

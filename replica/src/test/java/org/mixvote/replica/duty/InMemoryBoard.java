@@ -17,6 +17,7 @@ import org.mixvote.election.participant.TrusteeId;
 import org.mixvote.election.state.ElectionSnapshot;
 import org.mixvote.election.state.cascade.Lease;
 import org.mixvote.election.testing.ElectionDriver;
+import org.mixvote.election.testing.MemoryTree;
 import org.mixvote.election.testing.TestElection;
 import org.mixvote.replica.data.ReplicaBlobs;
 import org.mixvote.tlog.blob.Blob;
@@ -24,7 +25,6 @@ import org.mixvote.tlog.blob.BlobReader;
 import org.mixvote.tlog.blob.BlobReference;
 import org.mixvote.tlog.blob.StoredBlob;
 import org.mixvote.tlog.checkpoint.CertifiedCheckpoint;
-import org.mixvote.tlog.merkle.MemoryTree;
 import org.mixvote.tlog.merkle.MerkleHash;
 
 /** A board without consensus: it certifies each valid entry at once, on a clock that tests set. */

@@ -91,11 +91,11 @@ public final class BlobDescriptor {
     return chunkHashes.size();
   }
 
-  public int getFirstRecordIndex(int chunkIndex) {
+  private int getFirstRecordIndex(int chunkIndex) {
     return Objects.checkIndex(chunkIndex, getChunkCount()) * getRecordsPerChunk();
   }
 
-  public int getChunkRecordCount(int chunkIndex) {
+  private int getChunkRecordCount(int chunkIndex) {
     return Math.min(getRecordsPerChunk(), getRecordCount() - getFirstRecordIndex(chunkIndex));
   }
 

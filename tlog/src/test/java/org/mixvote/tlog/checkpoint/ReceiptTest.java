@@ -17,8 +17,8 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.mixvote.common.MalformedDataException;
 import org.mixvote.common.VerificationException;
+import org.mixvote.tlog.LeafList;
 import org.mixvote.tlog.ReplicaSignature;
-import org.mixvote.tlog.merkle.MemoryTree;
 import org.mixvote.tlog.merkle.MerkleHash;
 import org.mixvote.tlog.merkle.MerkleProofs;
 
@@ -196,9 +196,11 @@ class ReceiptTest {
   }
 
   private static Receipt createReceipt(int... signerIndexes) {
-    MemoryTree tree = new MemoryTree();
-    IntStream.range(0, 5)
-        .forEach(index -> tree.append(MerkleHash.hashLeaf(new byte[] {0x10, (byte) index})));
+    LeafList tree =
+        new LeafList(
+            IntStream.range(0, 5)
+                .mapToObj(index -> MerkleHash.hashLeaf(new byte[] {0x10, (byte) index}))
+                .toList());
     Checkpoint checkpoint = new Checkpoint(IDENTITY.logId(), 5, tree.computeRoot());
     List<ReplicaSignature> signatures =
         Arrays.stream(signerIndexes)

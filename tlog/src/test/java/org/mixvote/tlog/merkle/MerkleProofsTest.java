@@ -7,10 +7,10 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
-import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.mixvote.common.Hash;
 import org.mixvote.common.VerificationException;
+import org.mixvote.tlog.LeafList;
 
 class MerkleProofsTest {
   private static final int MAXIMUM_SIZE = 35;
@@ -20,11 +20,25 @@ class MerkleProofsTest {
       IntStream.range(0, MAXIMUM_SIZE)
           .mapToObj(index -> MerkleHash.hashLeaf(new byte[] {(byte) index}))
           .toList();
-  private final MemoryTree tree = new MemoryTree();
+  private final LeafList tree = new LeafList(leaves);
 
-  @BeforeEach
-  void appendLeaves() {
-    leaves.forEach(tree::append);
+  @Test
+  void frontierReportsEveryCompleteSubtreeOnce() {
+    MerkleFrontier frontier = new MerkleFrontier();
+    List<Hash> nodes = new ArrayList<>();
+    NodeConsumer consumer =
+        (level, index, hash) -> {
+          int startIndex = (int) (index << level);
+          assertThat(hash)
+              .isEqualTo(computeRoot(leaves.subList(startIndex, startIndex + (1 << level))));
+          nodes.add(hash);
+        };
+
+    leaves.forEach(leaf -> frontier.append(leaf, consumer));
+
+    assertThat(nodes)
+        .doesNotHaveDuplicates()
+        .hasSize(2 * leaves.size() - Integer.bitCount(leaves.size()));
   }
 
   @Test

@@ -7,8 +7,8 @@ import java.util.List;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.mixvote.common.MalformedDataException;
+import org.mixvote.tlog.LeafList;
 import org.mixvote.tlog.entry.Tick;
-import org.mixvote.tlog.merkle.MemoryTree;
 import org.mixvote.tlog.merkle.MerkleHash;
 import org.mixvote.tlog.merkle.MerkleProofs;
 import org.mixvote.tlog.merkle.NodeReader;
@@ -50,9 +50,11 @@ class TileTest {
 
   @Test
   void tilesReproduceTheRootOfEachPrefix() {
-    MemoryTree tree = new MemoryTree();
-    LongStream.range(0, 70_000)
-        .forEach(time -> tree.append(MerkleHash.hashLeaf(new Tick(time).toEntry())));
+    LeafList tree =
+        new LeafList(
+            LongStream.range(0, 70_000)
+                .mapToObj(time -> MerkleHash.hashLeaf(new Tick(time).toEntry()))
+                .toList());
     NodeReader tiles = Tile.createNodeReader(70_000, tile -> tile.readHashes(tree));
     for (long size : new long[] {0, 1, 255, 256, 257, 65_535, 65_536, 69_999, 70_000}) {
       assertThat(MerkleProofs.computeRoot(tiles, size))

@@ -1,8 +1,10 @@
-package org.mixvote.tlog.merkle;
+package org.mixvote.election.testing;
 
 import java.util.HashMap;
 import java.util.Map;
 import org.mixvote.common.Hash;
+import org.mixvote.tlog.merkle.MerkleFrontier;
+import org.mixvote.tlog.merkle.NodeReader;
 
 /** A Merkle tree in memory. Concurrent reads are safe once appends have ended. */
 public final class MemoryTree implements NodeReader {
