@@ -2,6 +2,7 @@ package org.mixvote.board.consensus;
 
 import java.util.Optional;
 import java.util.Set;
+import org.mixvote.board.environment.PeerTable;
 import org.mixvote.board.environment.ReplicaContext;
 import org.mixvote.board.mempool.Mempool;
 import org.mixvote.board.mempool.PendingEntry;
@@ -15,10 +16,12 @@ import org.mixvote.board.state.Speculation;
 final class CensorshipRule {
   private final ReplicaContext context;
   private final Mempool mempool;
+  private final PeerTable peers;
 
-  CensorshipRule(ReplicaContext context, Mempool mempool) {
+  CensorshipRule(ReplicaContext context, Mempool mempool, PeerTable peers) {
     this.context = context;
     this.mempool = mempool;
+    this.peers = peers;
   }
 
   /**
@@ -31,6 +34,12 @@ final class CensorshipRule {
     // Rounds 0 to f include an honest leader. Later rounds are exempt, because after a partition
     // honest replicas disagree on ages, and could refuse each other's full blocks forever.
     if (!proposal.isFresh() || proposal.round() > context.getIdentity().getFaultCount()) {
+      return false;
+    }
+    // Entries aged while they could not reach the leader. Faulty replicas cannot cause this
+    // exemption, because the others are a quorum.
+    if (arrivalMillis
+        < peers.getQuorumAbsenceMillis() + context.getTimeouts().getBroadcastAgeMillis()) {
       return false;
     }
     return findOmittedEntry(arrivalMillis, payload, speculation)

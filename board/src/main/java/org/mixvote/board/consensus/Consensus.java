@@ -49,7 +49,7 @@ public final class Consensus {
     this.peers = peers;
     this.builder = new BlockBuilder(context, stateMachine, ledger, mempool);
     this.preverifier = new BlockPreverifier(context, stateMachine, mempool);
-    this.validator = new ProposalValidator(context, stateMachine, ledger, mempool);
+    this.validator = new ProposalValidator(context, stateMachine, ledger, mempool, peers);
     this.timer = new RoundTimer(context, mempool);
     this.pacer = new BlockPacer(context, mempool, forwardReceiver, timer);
     this.futureMessages = new FutureMessages(context);

@@ -5,6 +5,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.OptionalInt;
 import java.util.Set;
+import org.mixvote.board.environment.PeerTable;
 import org.mixvote.board.environment.Refusal;
 import org.mixvote.board.environment.ReplicaContext;
 import org.mixvote.board.ledger.Ledger;
@@ -25,12 +26,16 @@ final class ProposalValidator {
   private final CensorshipRule censorshipRule;
 
   ProposalValidator(
-      ReplicaContext context, StateMachine stateMachine, Ledger ledger, Mempool mempool) {
+      ReplicaContext context,
+      StateMachine stateMachine,
+      Ledger ledger,
+      Mempool mempool,
+      PeerTable peers) {
     this.context = context;
     this.stateMachine = stateMachine;
     this.ledger = ledger;
     this.mempool = mempool;
-    this.censorshipRule = new CensorshipRule(context, mempool);
+    this.censorshipRule = new CensorshipRule(context, mempool, peers);
   }
 
   /**

@@ -27,6 +27,7 @@ public final class PeerTable {
 
   private final ReplicaContext context;
   private final List<Peer> peers;
+  private long quorumAbsenceMillis = ReplicaContext.DISTANT_PAST_MILLIS;
 
   public PeerTable(ReplicaContext context) {
     this.context = context;
@@ -34,6 +35,9 @@ public final class PeerTable {
   }
 
   public void recordMessage(int peerIndex, Message message) {
+    if (!canLead(peerIndex) && !hasVotingQuorum()) {
+      quorumAbsenceMillis = context.getNowMillis();
+    }
     Peer peer = peers.get(peerIndex);
     peer.lastMessageMillis = context.getNowMillis();
     if (message instanceof Heartbeat heartbeat) {
@@ -75,6 +79,11 @@ public final class PeerTable {
         || (isReachable(replicaIndex) && peers.get(replicaIndex).isVoting);
   }
 
+  /** Returns the last time at which a peer returned while fewer than a quorum were voting. */
+  public long getQuorumAbsenceMillis() {
+    return quorumAbsenceMillis;
+  }
+
   /** Returns the newest vote of {@code peerIndex}, unverified: only its signer relies on it. */
   public Optional<Vote> findNewestVote(int peerIndex) {
     return Optional.ofNullable(peers.get(peerIndex).newestVote);
@@ -85,6 +94,11 @@ public final class PeerTable {
         .filter(index -> index != context.getReplicaIndex())
         .mapToObj(index -> new BoardStatus.PeerStatus(index, isReachable(index), getHeight(index)))
         .toList();
+  }
+
+  private boolean hasVotingQuorum() {
+    return IntStream.range(0, peers.size()).filter(this::canLead).count()
+        >= context.getQuorumSize();
   }
 
   private void recordVote(Vote vote) {

@@ -6,12 +6,14 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.util.Collections;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.mixvote.board.environment.PeerTable;
 import org.mixvote.board.environment.ReplicaContext;
 import org.mixvote.board.ledger.Ledger;
 import org.mixvote.board.mempool.ForwardReceiver;
@@ -21,6 +23,7 @@ import org.mixvote.board.mempool.Preverifier;
 import org.mixvote.board.mempool.Submissions;
 import org.mixvote.board.message.Block;
 import org.mixvote.board.message.Forward;
+import org.mixvote.board.message.Heartbeat;
 import org.mixvote.board.message.Proposal;
 import org.mixvote.board.state.Entry;
 import org.mixvote.board.state.Speculation;
@@ -42,6 +45,7 @@ class CongestionTest {
   @AutoClose private final RocksBoardStore store;
   private final ReplicaContext context;
   private final Mempool mempool;
+  private final PeerTable peers;
   private final Submissions submissions;
   private final ForwardReceiver receiver;
   private final BlockPacer pacer;
@@ -52,6 +56,7 @@ class CongestionTest {
     store = RocksBoardStore.open(directory, new StoreOwner(identity.logId(), 0));
     context = keys.createContext(0, host, store);
     mempool = new Mempool(context);
+    peers = new PeerTable(context);
     submissions =
         new Submissions(context, stateMachine, Ledger.load(context, stateMachine), mempool);
     receiver =
@@ -71,6 +76,28 @@ class CongestionTest {
 
     assertThat(isEmptyBlockCensorship(overdueMillis - 1)).isFalse();
     assertThat(isEmptyBlockCensorship(overdueMillis)).isTrue();
+  }
+
+  @Test
+  void omissionIsNoCensorshipForHalfATimeoutAfterALostQuorumReturns() {
+    receiveHeartbeats(1, 2, 3);
+    broadcastAgedEntry();
+    host.advanceClock(58_000);
+    receiveHeartbeats(1, 2);
+
+    assertThat(isEmptyBlockCensorship(61_999)).isFalse();
+    assertThat(isEmptyBlockCensorship(62_000)).isTrue();
+  }
+
+  @Test
+  void reconnectingFaultyPeerDoesNotDeferTheCensorshipRule() {
+    receiveHeartbeats(1, 2, 3);
+    broadcastAgedEntry();
+    host.advanceClock(2000);
+    peers.recordDisconnection(1);
+    receiveHeartbeats(1);
+
+    assertThat(isEmptyBlockCensorship(4000)).isTrue();
   }
 
   @Test
@@ -98,6 +125,18 @@ class CongestionTest {
     assertThat(measurePauseAfterHeight(70, 100)).isZero();
   }
 
+  private void broadcastAgedEntry() {
+    submissions.submitEntry(ENTRY);
+    host.advanceClock(2000);
+    new ForwardSender(context, mempool).runStep(0, 1);
+  }
+
+  private void receiveHeartbeats(int... peerIndexes) {
+    for (int peerIndex : peerIndexes) {
+      peers.recordMessage(peerIndex, new Heartbeat(0, true, Optional.empty()));
+    }
+  }
+
   private long measurePauseAfterHeight(long durationMillis, int entryCount) {
     pacer.onProposalSent(createBlock(entryCount));
     host.advanceClock(durationMillis);
@@ -111,7 +150,7 @@ class CongestionTest {
 
   private boolean isEmptyBlockCensorship(long arrivalMillis) {
     try (Speculation speculation = stateMachine.beginSpeculation()) {
-      return new CensorshipRule(context, mempool)
+      return new CensorshipRule(context, mempool, peers)
           .isViolated(
               new Proposal(0, createBlock(1), List.of(), List.of()),
               arrivalMillis,

@@ -2,15 +2,18 @@ package org.mixvote.testkit.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.Supplier;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.mixvote.board.core.ReplicaCore;
 import org.mixvote.board.environment.BoardLimits;
+import org.mixvote.board.environment.Refusal;
 import org.mixvote.board.message.Message;
 import org.mixvote.board.message.Proposal;
 import org.mixvote.board.message.Vote;
@@ -105,6 +108,37 @@ class SimulationTest {
 
     assertThat(hasRepeatedCensorsBlock).isTrue();
     assertThat(results).allMatch(result -> result.outcome().equals(Optional.of(Outcome.CERTIFIED)));
+  }
+
+  @Test
+  void noBlockIsRefusedAsCensorshipWhenALostQuorumReturns() {
+    List<String> refusals = new ArrayList<>();
+    Instrumentation totalPartition =
+        new Instrumentation() {
+          private boolean isPartitioned;
+
+          @Override
+          public void deliverMessage(
+              ReplicaCore core, int replicaIndex, int senderIndex, Message message) {
+            if (!isPartitioned) {
+              core.onMessage(senderIndex, message);
+            }
+          }
+
+          @Override
+          public void traceEvent(long timeMillis, Supplier<String> description) {
+            isPartitioned = timeMillis >= 3000 && timeMillis < 13_000;
+            if (timeMillis >= 13_000
+                && timeMillis < 17_000
+                && description.get().endsWith(": " + Refusal.CENSORSHIP)) {
+              refusals.add(description.get());
+            }
+          }
+        };
+
+    assertThat(assertPlansPass(List.of(), totalPartition))
+        .allMatch(result -> result.voterCount() > 0);
+    assertThat(refusals).isEmpty();
   }
 
   @Test
