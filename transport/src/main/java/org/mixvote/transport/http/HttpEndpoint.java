@@ -1,6 +1,8 @@
 package org.mixvote.transport.http;
 
+import io.vertx.core.Closeable;
 import io.vertx.core.Context;
+import io.vertx.core.Future;
 import io.vertx.core.Vertx;
 import io.vertx.core.http.Http2Settings;
 import io.vertx.core.http.HttpClientAgent;
@@ -9,10 +11,12 @@ import io.vertx.core.http.HttpMethod;
 import io.vertx.core.http.HttpVersion;
 import io.vertx.core.http.PoolOptions;
 import io.vertx.core.http.RequestOptions;
+import io.vertx.core.internal.CloseFuture;
 import io.vertx.core.internal.VertxInternal;
 import java.net.URI;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
 import org.mixvote.common.MalformedDataException;
 
@@ -32,6 +36,9 @@ public final class HttpEndpoint implements AutoCloseable {
 
   /** Below the idle timeout of a node listener. */
   private static final int NODE_KEEP_ALIVE_SECONDS = 100;
+
+  /** Closing a connection waits for its peer, which may have stopped reading. */
+  private static final int CLOSE_TIMEOUT_MILLIS = 500;
 
   private volatile Supplier<URI> baseUrlSource;
   private final String basePath;
@@ -157,9 +164,23 @@ public final class HttpEndpoint implements AutoCloseable {
     return sendRequest(HttpMethod.PUT, path, body, maximumResponseByteCount, timeout);
   }
 
+  /**
+   * Starts to close the connections. Vert.x forgets a client as soon as it starts closing, and
+   * would stop the event loops that it still needs, so a hook makes {@link Vertx#close} wait for
+   * it.
+   */
   @Override
   public void close() {
-    client.close();
+    CompletableFuture<Void> closing =
+        client
+            .close()
+            .toCompletionStage()
+            .toCompletableFuture()
+            .orTimeout(CLOSE_TIMEOUT_MILLIS, TimeUnit.MILLISECONDS);
+    Closeable hook = Future.fromCompletionStage(closing).otherwiseEmpty()::onComplete;
+    CloseFuture vertxClosing = ((VertxInternal) context.owner()).closeFuture();
+    vertxClosing.add(hook);
+    var _ = closing.handle((_, _) -> vertxClosing.remove(hook));
   }
 
   private CompletableFuture<Response> sendRequest(
