@@ -35,11 +35,9 @@ final class LogRoutes {
   }
 
   void addRoutes(Router router, ReadCapacity capacity) {
-    capacity.addDownloadRoute(
-        router,
-        BoardPaths.MANIFEST,
-        _ -> StaticResponses.disableCaching(Response.ofJson(manifest.toBytes())));
-    capacity.addDownloadRoute(router, BoardPaths.CHECKPOINT, _ -> serveCheckpoint());
+    Response manifestResponse = Response.ofJson(manifest.toBytes());
+    capacity.addMetadataRoute(router, BoardPaths.MANIFEST, () -> manifestResponse);
+    capacity.addMetadataRoute(router, BoardPaths.CHECKPOINT, this::serveCheckpoint);
     capacity.addDownloadRoute(router, "tile/*path", this::serveTile);
     capacity.addDownloadRoute(router, BoardPaths.PREFIX_PROOF, this::servePrefixProof);
     router.addGet(
@@ -66,8 +64,7 @@ final class LogRoutes {
                 () ->
                     new HttpStatusException(
                         503, "behind", "this replica has no current checkpoint"));
-    return StaticResponses.disableCaching(
-        Response.ofText(new String(checkpoint.toNote(manifest.getLogIdentity()), UTF_8)));
+    return Response.ofText(new String(checkpoint.toNote(manifest.getLogIdentity()), UTF_8));
   }
 
   private Response serveTile(Request request) {
@@ -103,7 +100,7 @@ final class LogRoutes {
         .awaitCheckpoint(startIndex)
         .thenApplyAsync(
             checkpoint -> LogSegment.read(log, startIndex, checkpoint).toBytes(), executor)
-        .thenApply(bytes -> StaticResponses.disableCaching(Response.ofBytes(bytes)));
+        .thenApply(Response::ofBytes);
   }
 
   private long getCertifiedSize() {

@@ -1,21 +1,32 @@
 package org.mixvote.replica.data;
 
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
+import java.util.function.Supplier;
 import org.mixvote.client.board.BoardConnection;
 import org.mixvote.transport.BoundedExecutors;
 import org.mixvote.transport.http.RequestLimit;
+import org.mixvote.transport.http.Response;
 import org.mixvote.transport.http.RouteHandler;
 import org.mixvote.transport.http.Router;
 
 /**
  * The threads and request limits of one listener's read routes. Each listener has its own, so
  * public downloads cannot delay trustees.
+ *
+ * @param metadataLimit for the manifest and the checkpoint, which voters need while auditors
+ *     exhaust {@code downloadLimit}
  */
 record ReadCapacity(
-    ExecutorService executor, RequestLimit downloadLimit, RequestLimit segmentLimit) {
+    ExecutorService executor,
+    RequestLimit downloadLimit,
+    RequestLimit segmentLimit,
+    RequestLimit metadataLimit) {
   private static final int PUBLIC_THREAD_COUNT = 2;
   private static final int PUBLIC_REQUEST_COUNT = 64;
   private static final int NODE_THREAD_COUNT = 4;
+  private static final int METADATA_REQUEST_COUNT = 4096;
+  private static final int METADATA_REQUEST_COUNT_PER_CLIENT = 64;
 
   /** Leaves room for requests that a client has abandoned and the server has yet to notice. */
   static final int REQUEST_COUNT_PER_CLIENT = BoardConnection.MAXIMUM_REQUEST_COUNT + 4;
@@ -33,10 +44,18 @@ record ReadCapacity(
     router.addGet("/" + pattern, downloadLimit, RouteHandler.runOn(executor, handler));
   }
 
+  /** Adds a route whose {@code responseSupplier} answers from memory, on the event loop. */
+  void addMetadataRoute(Router router, String path, Supplier<Response> responseSupplier) {
+    router.addGet(
+        "/" + path, metadataLimit, _ -> CompletableFuture.completedFuture(responseSupplier.get()));
+  }
+
   private static ReadCapacity create(String name, int threadCount, int requestCount) {
     return new ReadCapacity(
         BoundedExecutors.create(name + "-download", threadCount, 2 * requestCount),
         new RequestLimit(name + "_download", requestCount, REQUEST_COUNT_PER_CLIENT),
-        new RequestLimit(name + "_segment", requestCount, REQUEST_COUNT_PER_CLIENT));
+        new RequestLimit(name + "_segment", requestCount, REQUEST_COUNT_PER_CLIENT),
+        new RequestLimit(
+            name + "_metadata", METADATA_REQUEST_COUNT, METADATA_REQUEST_COUNT_PER_CLIENT));
   }
 }

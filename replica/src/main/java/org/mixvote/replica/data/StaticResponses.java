@@ -12,10 +12,6 @@ final class StaticResponses {
         .withHeader("cache-control", "public, max-age=31536000, immutable");
   }
 
-  static Response disableCaching(Response response) {
-    return response.withHeader("cache-control", "no-store");
-  }
-
   static HttpStatusException createNotFound(String path) {
     return new HttpStatusException(404, "not_found", path + " is not on this board");
   }

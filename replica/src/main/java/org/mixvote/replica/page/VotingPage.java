@@ -102,7 +102,6 @@ public final class VotingPage {
     return Response.of(200, "text/html; charset=utf-8", body)
         .withHeader("content-security-policy", policy)
         .withHeader("cross-origin-opener-policy", "same-origin")
-        .withHeader("x-content-type-options", "nosniff")
         .withHeader("cache-control", "no-store, no-transform");
   }
 

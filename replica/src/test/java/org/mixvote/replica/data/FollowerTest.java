@@ -158,6 +158,8 @@ class FollowerTest {
       assertThatThrownBy(() -> getPath.apply("/checkpoint"))
           .hasMessageContaining("no current checkpoint");
       assertThat(getPath.apply("/tile/0/000.p/3").getBody()).hasSize(96);
+      assertThat(getPath.apply("/tile/0/000.p/3").getHeader("cache-control"))
+          .contains("public, max-age=31536000, immutable");
       assertThatThrownBy(() -> getPath.apply("/tile/0/000.p/4"))
           .hasMessageContaining("not on this board");
     }

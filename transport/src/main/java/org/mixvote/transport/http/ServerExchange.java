@@ -73,6 +73,8 @@ final class ServerExchange {
     }
     transferMonitor.addTransfer(this);
     output.setStatusCode(response.getStatusCode()).putHeader("x-content-type-options", "nosniff");
+    // A cache in front of a replica must not keep "absent" or any other answer that can change.
+    output.putHeader("cache-control", "no-store");
     response.getHeaders().forEach(output::putHeader);
     output.end(Buffer.buffer(response.getBody())).onComplete(_ -> releaseResources());
   }

@@ -129,7 +129,7 @@ class HttpListenerTest {
         sendText(listener, "GET /suspend HTTP/1.1\r\nHost: a\r\nConnection: close\r\n\r\n")) {
       assertThat(socket.getInputStream().readAllBytes())
           .asString(UTF_8)
-          .contains("503", "retry-after: 1", "overloaded")
+          .contains("503", "retry-after: 1", "cache-control: no-store", "overloaded")
           .doesNotContain("access-control");
     }
     assertThat(limit.getRefusedCount()).isEqualTo(1);

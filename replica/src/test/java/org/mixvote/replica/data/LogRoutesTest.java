@@ -1,0 +1,87 @@
+package org.mixvote.replica.data;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.vertx.core.Vertx;
+import io.vertx.core.http.HttpServerOptions;
+import java.net.URI;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Semaphore;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.mixvote.election.testing.TestElection;
+import org.mixvote.transport.VertxFactory;
+import org.mixvote.transport.http.HttpEndpoint;
+import org.mixvote.transport.http.HttpListener;
+import org.mixvote.transport.http.ListenerLimits;
+import org.mixvote.transport.http.Router;
+
+@Timeout(120)
+class LogRoutesTest {
+  private static final TestElection ELECTION = new TestElection(7, 2, 3);
+  private static final Duration TIMEOUT = Duration.ofMinutes(2);
+  private static final int MAXIMUM_BYTE_COUNT = 1 << 20;
+
+  /** Together these clients reach the public listener's limit on downloads. */
+  private static final int AUDITOR_COUNT = 4;
+
+  private final Vertx vertx = VertxFactory.createVertx(1);
+  private final Semaphore startedDownloads = new Semaphore(0);
+
+  @AfterEach
+  void closeVertx() {
+    vertx.close().await();
+  }
+
+  @Test
+  void voterGetsTheManifestAndCheckpointWhileDownloadsAreAtTheirLimit()
+      throws InterruptedException {
+    URI url = startListener();
+    List<HttpEndpoint> auditors =
+        Stream.generate(() -> HttpEndpoint.openMultiplexed(vertx, url))
+            .limit(AUDITOR_COUNT)
+            .toList();
+    for (HttpEndpoint auditor : auditors) {
+      for (int count = 0; count < ReadCapacity.REQUEST_COUNT_PER_CLIENT; count++) {
+        var _ = auditor.get("/slow-download", MAXIMUM_BYTE_COUNT, TIMEOUT);
+        startedDownloads.acquire();
+      }
+    }
+
+    try (HttpEndpoint voter = HttpEndpoint.open(vertx, url)) {
+      assertThatThrownBy(voter.get("/tile/0/000.p/3", MAXIMUM_BYTE_COUNT, TIMEOUT)::join)
+          .hasMessageContaining("too many public_download requests");
+      assertThat(voter.get("/manifest.json", MAXIMUM_BYTE_COUNT, TIMEOUT).join().getBody())
+          .isEqualTo(ELECTION.getManifest().toBytes());
+      assertThat(voter.get("/checkpoint", MAXIMUM_BYTE_COUNT, TIMEOUT).join().getBody())
+          .asString(UTF_8)
+          .contains("\n3\n");
+    }
+    auditors.forEach(HttpEndpoint::close);
+  }
+
+  private URI startListener() {
+    MemoryLog log = new MemoryLog(ELECTION);
+    log.appendEntries(MemoryLog.createTicks(0, 3));
+    ReadCapacity capacity = ReadCapacity.createPublic();
+    Router router =
+        new Router()
+            .addGet(
+                "/slow-download",
+                capacity.downloadLimit(),
+                _ -> {
+                  startedDownloads.release();
+                  return new CompletableFuture<>();
+                });
+    new LogRoutes(ELECTION.getManifest(), log, () -> true).addRoutes(router, capacity);
+    HttpServerOptions options = new HttpServerOptions().setHost("127.0.0.1").setPort(0);
+    HttpListener listener = HttpListener.start(vertx, options, router, ListenerLimits.NODE).join();
+    return URI.create("http://127.0.0.1:" + listener.getPort());
+  }
+}
