@@ -50,8 +50,11 @@ public interface BoardStore {
   /** Returns the Merkle root of the first {@code size} stored entries. */
   Hash readRoot(long size);
 
-  /** Durably reduces the store to its first {@code blockCount} blocks and the status STALE. */
-  void truncateBlocks(long blockCount);
+  /**
+   * Durably reduces the store to its first {@code blockCount} blocks and the status STALE, and
+   * reports {@code damage} as the cause.
+   */
+  void truncateBlocks(long blockCount, DamagedStoreException damage);
 
   /** Returns once all earlier writes would survive a power loss. */
   void sync();

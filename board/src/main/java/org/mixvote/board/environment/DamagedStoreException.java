@@ -6,10 +6,15 @@ import java.io.UncheckedIOException;
 /** Stored data is missing, or does not match its checksum or hash. */
 public final class DamagedStoreException extends UncheckedIOException {
   public DamagedStoreException(String message) {
-    super(message, new IOException(message));
+    this(new IOException(message));
   }
 
   public DamagedStoreException(String message, Throwable cause) {
-    super(message + ": " + cause.getMessage(), new IOException(message, cause));
+    this(new IOException(message + ": " + cause.getMessage(), cause));
+  }
+
+  /** Callers rethrow {@code cause}, so it carries the whole message. */
+  private DamagedStoreException(IOException cause) {
+    super(cause.getMessage(), cause);
   }
 }

@@ -38,8 +38,8 @@ public final class Ledger {
     try {
       ledger.replayBlocks();
       ledger.verifyCompleteness();
-    } catch (DamagedStoreException _) {
-      context.getStore().truncateBlocks(ledger.height);
+    } catch (DamagedStoreException damage) {
+      context.getStore().truncateBlocks(ledger.height, damage);
     }
     // Writes can outlive a process without an fsync, and this replica is about to rely on them.
     context.getStore().sync();

@@ -144,7 +144,8 @@ public final class RocksBoardStore implements BoardStore, AutoCloseable {
   }
 
   @Override
-  public void truncateBlocks(long blockCount) {
+  public void truncateBlocks(long blockCount, DamagedStoreException damage) {
+    LOGGER.warn("The log in {} is damaged: {}", directory, damage.getMessage());
     contents.database().close();
     try {
       contents = rebuildContents(blockCount);

@@ -91,7 +91,8 @@ class WriteAheadLogTest {
       store.sync();
       Files.delete(findWalFile());
 
-      assertThatThrownBy(() -> store.truncateBlocks(1))
+      assertThatThrownBy(
+              () -> store.truncateBlocks(1, new DamagedStoreException("block 1 is missing")))
           .isInstanceOf(DamagedStoreException.class)
           .hasMessageContaining("kept 0 blocks, expected 1");
     }

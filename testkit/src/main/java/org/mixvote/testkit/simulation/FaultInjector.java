@@ -2,6 +2,7 @@ package org.mixvote.testkit.simulation;
 
 import java.util.BitSet;
 import java.util.List;
+import org.mixvote.board.environment.DamagedStoreException;
 import org.mixvote.board.environment.DiskStatus;
 import org.mixvote.testkit.simulation.environment.EventScheduler;
 import org.mixvote.testkit.simulation.environment.SimulatedDisk;
@@ -126,7 +127,7 @@ final class FaultInjector {
     replica.getChecker().recordDiskFault(fault);
     SimulatedDisk disk = replica.getDisk();
     switch (fault) {
-      case EMPTY_DISK -> disk.truncateBlocks(0);
+      case EMPTY_DISK -> disk.truncateBlocks(0, new DamagedStoreException("the disk was replaced"));
       case DAMAGED_BLOCK -> disk.damageBlock();
       case UNDECLARED_ROLLBACK -> disk.rollBackWrites();
       case RESTORED_DISK -> {

@@ -17,6 +17,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.TimeoutException;
@@ -154,6 +155,7 @@ final class ClientExchange {
   /** Vert.x gives every failed handshake the same message; the reason is in its cause. */
   private static String describeFailure(Throwable failure) {
     Throwable reason = failure instanceof SSLHandshakeException ? failure.getCause() : null;
-    return failure.getMessage() + (reason == null ? "" : ": " + reason);
+    return Objects.requireNonNullElseGet(failure.getMessage(), failure::toString)
+        + (reason == null ? "" : ": " + reason);
   }
 }

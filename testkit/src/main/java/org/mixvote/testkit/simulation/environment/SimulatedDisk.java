@@ -155,7 +155,7 @@ public final class SimulatedDisk implements BoardStore {
   }
 
   @Override
-  public void truncateBlocks(long blockCount) {
+  public void truncateBlocks(long blockCount, DamagedStoreException damage) {
     damagedHeight = NO_HEIGHT;
     versions.set(0, Version.ofStalePrefix(Math.toIntExact(blockCount)));
     restoreVersion(0);
