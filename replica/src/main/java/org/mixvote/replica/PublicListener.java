@@ -7,6 +7,7 @@ import java.io.InterruptedIOException;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.Optional;
+import org.mixvote.election.participant.Address;
 import org.mixvote.replica.api.ReplicaApi;
 import org.mixvote.transport.Futures;
 import org.mixvote.transport.http.HttpListener;
@@ -27,8 +28,10 @@ final class PublicListener implements AutoCloseable {
   }
 
   static PublicListener start(
-      Vertx vertx, HttpServerOptions options, Optional<PublicCertificate> files, ReplicaApi api)
+      Vertx vertx, Address address, Optional<PublicCertificate> files, ReplicaApi api)
       throws IOException {
+    HttpServerOptions options =
+        new HttpServerOptions().setHost(address.host()).setPort(address.port());
     Optional<ReloadedValue<PublicCertificate.Content>> certificate = Optional.empty();
     if (files.isPresent()) {
       certificate =

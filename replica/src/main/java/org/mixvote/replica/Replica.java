@@ -1,7 +1,6 @@
 package org.mixvote.replica;
 
 import io.vertx.core.Vertx;
-import io.vertx.core.http.HttpServerOptions;
 import java.io.IOException;
 import java.io.InterruptedIOException;
 import java.net.InetSocketAddress;
@@ -23,7 +22,6 @@ import org.mixvote.election.manifest.Roll;
 import org.mixvote.election.manifest.Timeouts;
 import org.mixvote.election.participant.Address;
 import org.mixvote.election.participant.KeyFile;
-import org.mixvote.election.participant.ReplicaAddresses;
 import org.mixvote.election.state.ElectionSnapshot;
 import org.mixvote.election.state.ElectionState;
 import org.mixvote.math.Parallelism;
@@ -36,12 +34,11 @@ import org.mixvote.replica.duty.LocalBoard;
 import org.mixvote.replica.duty.ReplicaDuties;
 import org.mixvote.replica.status.StatusReporter;
 import org.mixvote.replica.status.TurnoutHistory;
-import org.mixvote.tlog.key.VerifyingKey;
-import org.mixvote.transport.Futures;
-import org.mixvote.transport.NodeTls;
 import org.mixvote.transport.VertxFactory;
 import org.mixvote.transport.http.HttpListener;
 import org.mixvote.transport.http.ListenerLimits;
+import org.mixvote.trustee.node.ResourceStack;
+import org.mixvote.trustee.node.TrusteeNode;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -248,7 +245,7 @@ public final class Replica implements AutoCloseable {
     PublicListener listener =
         PublicListener.start(
             vertx,
-            createServerOptions(configuration.getOwnAddresses().publicListener()),
+            configuration.getOwnAddresses().publicListener(),
             configuration.publicCertificate(),
             api);
     resources.addResource(listener);
@@ -258,28 +255,17 @@ public final class Replica implements AutoCloseable {
   }
 
   private void startNodeListener(Vertx vertx, ReplicaApi api) throws IOException {
-    ReplicaAddresses addresses = configuration.getOwnAddresses();
-    List<VerifyingKey> trusteeKeys =
-        manifest.getTrustees().stream()
-            .map(trustee -> manifest.getIdentity(trustee).signingKey())
-            .toList();
-    HttpServerOptions nodeOptions =
-        new NodeTls(configuration.key().getSigningKey())
-            .configureServer(createServerOptions(addresses.node()), trusteeKeys);
-    resources.addResource(
-        Futures.await(
-                HttpListener.start(vertx, nodeOptions, api.getNodeRouter(), ListenerLimits.NODE))
-            ::close);
+    Address address = configuration.getOwnAddresses().node();
+    HttpListener listener =
+        TrusteeNode.startNodeListener(
+            vertx, manifest, configuration.key(), address, api.getNodeRouter());
+    resources.addResource(listener::close);
   }
 
   private Vertx createVertx(int eventLoopCount) {
     Vertx vertx = VertxFactory.createVertx(eventLoopCount);
     resources.addResource(() -> vertx.close().await());
     return vertx;
-  }
-
-  private static HttpServerOptions createServerOptions(Address address) {
-    return new HttpServerOptions().setHost(address.host()).setPort(address.port());
   }
 
   private static InetSocketAddress convertAddress(Address address) {

@@ -38,6 +38,7 @@ import org.mixvote.transport.http.HttpStatusException;
 import org.mixvote.transport.http.Response;
 import org.mixvote.trustee.mixer.Mixer;
 import org.mixvote.trustee.mixer.MixerConfiguration;
+import org.mixvote.trustee.node.ResourceStack;
 
 /** A rehearsal with one mixer whose nodes run in the test's process, on loopback. */
 final class LocalElection implements AutoCloseable {

@@ -26,6 +26,7 @@ import org.mixvote.crypto.ballot.Ballot;
 import org.mixvote.election.entry.BallotEntry;
 import org.mixvote.transport.http.HttpEndpoint;
 import org.mixvote.transport.http.Response;
+import org.mixvote.trustee.node.ResourceStack;
 
 /** Casts ballots on a real replica while other clients occupy it in every way at once. */
 class OverloadTest {

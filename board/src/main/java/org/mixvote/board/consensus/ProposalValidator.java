@@ -80,10 +80,8 @@ final class ProposalValidator {
     List<Entry> payload = proposal.block().getPayload();
     Set<Entry> distinctEntries = new HashSet<>(payload);
     if (distinctEntries.size() < payload.size()
-        || mempool.findAbsentEntries(payload).stream().anyMatch(this::isLogged)) {
-      return Optional.of(Refusal.DUPLICATE_ENTRY);
-    }
-    if (repeatsNonceSigner(payload)) {
+        || mempool.findAbsentEntries(payload).stream().anyMatch(this::isLogged)
+        || repeatsNonceSigner(payload)) {
       return Optional.of(Refusal.DUPLICATE_ENTRY);
     }
     try (Speculation speculation = stateMachine.beginSpeculation()) {

@@ -78,7 +78,7 @@ public final class ForwardSender {
     boolean hasLeaderBatch =
         leaderCredit > 0
             && leaderIndex != context.getReplicaIndex()
-            && mempool.hasEntriesForLeader();
+            && mempool.getUnsentCount() > 0;
     long broadcastMillis = broadcastCredit > 0 ? mempool.getNextBroadcastMillis() : Long.MAX_VALUE;
     if (!context.pollDeadline(
         hasLeaderBatch ? nextSendMillis : Math.max(nextSendMillis, broadcastMillis))) {

@@ -119,13 +119,9 @@ public final class Mempool {
     return leaderQueue.size();
   }
 
-  boolean hasEntriesForLeader() {
-    return !leaderQueue.isEmpty();
-  }
-
   List<Entry> takeLeaderBatch(int maximumCount) {
     EntryBatch batch = new EntryBatch(maximumCount);
-    while (batch.hasCapacity() && hasEntriesForLeader()) {
+    while (batch.hasCapacity() && !leaderQueue.isEmpty()) {
       batch.add(leaderQueue.removeFirst().getEntry());
     }
     return batch.toList();

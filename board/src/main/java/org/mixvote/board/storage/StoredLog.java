@@ -1,6 +1,5 @@
 package org.mixvote.board.storage;
 
-import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
@@ -127,7 +126,9 @@ public final class StoredLog implements NodeReader {
     long firstIndex = size;
     database.writeBatch(
         batch -> {
-          batch.accept(StoreKey.BLOCK_COUNT, encodeUint64(blockCount + 1));
+          batch.accept(
+              StoreKey.BLOCK_COUNT,
+              StoredRecords.encodeRecord(writer -> writer.writeUint64(blockCount + 1)));
           batch.accept(
               StoreKey.ofHeader(blockCount),
               StoredRecords.encodeRecord(BlockHeader.of(size, decided)::encode));
@@ -182,9 +183,5 @@ public final class StoredLog implements NodeReader {
       entries.addAll(page.subList(offset, (int) Math.min(page.size(), offset + toIndex - index)));
     }
     return entries;
-  }
-
-  private static byte[] encodeUint64(long value) {
-    return ByteBuffer.allocate(Long.BYTES).putLong(value).array();
   }
 }

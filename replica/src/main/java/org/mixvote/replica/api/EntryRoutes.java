@@ -49,7 +49,7 @@ final class EntryRoutes {
             "trustee_entry",
             trusteeCount * MAXIMUM_REQUEST_COUNT_PER_CLIENT,
             MAXIMUM_REQUEST_COUNT_PER_CLIENT),
-        gate.guardHandler(RouteHandler.startOn(executors.trusteeEntries(), this::submitNodeEntry)));
+        gate.guardHandler(RouteHandler.startOn(executors.trusteeEntries(), this::submitEntry)));
   }
 
   private CompletableFuture<Response> submitPublicEntry(Request request) {
@@ -57,10 +57,10 @@ final class EntryRoutes {
       throw new HttpStatusException(
           403, "wrong_listener", "trustees submit their entries to the node listener");
     }
-    return submitNodeEntry(request);
+    return submitEntry(request);
   }
 
-  private CompletableFuture<Response> submitNodeEntry(Request request) {
+  private CompletableFuture<Response> submitEntry(Request request) {
     if (ElectionEntry.fromEntry(request.getBody()) instanceof BallotEntry) {
       throw new MalformedDataException("ballots are submitted to /v1/ballots");
     }

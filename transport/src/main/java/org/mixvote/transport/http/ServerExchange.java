@@ -10,12 +10,12 @@ import io.vertx.core.http.HttpServerResponse;
 import io.vertx.core.http.HttpVersion;
 import io.vertx.core.http.impl.HttpServerConnection;
 import java.util.Map;
-import java.util.concurrent.CompletionException;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.TimeoutException;
 import org.jspecify.annotations.Nullable;
 import org.mixvote.common.MalformedDataException;
 import org.mixvote.common.VerificationException;
+import org.mixvote.transport.Futures;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -138,7 +138,7 @@ final class ServerExchange {
   }
 
   private void sendFailure(Route route, Throwable failure) {
-    HttpStatusException error = translateFailure(failure);
+    HttpStatusException error = translateFailure(Futures.unwrap(failure));
     if (error.getRetryAfter().isPresent()) {
       route.limit().countRefusal();
     }
@@ -147,10 +147,7 @@ final class ServerExchange {
 
   private HttpStatusException translateFailure(Throwable failure) {
     String message = String.valueOf(failure.getMessage());
-    Throwable cause = failure.getCause();
-    if (failure instanceof CompletionException && cause != null) {
-      return translateFailure(cause);
-    }
+
     return switch (failure) {
       case HttpStatusException exception -> exception;
       case MalformedDataException _ -> new HttpStatusException(400, "malformed", message);

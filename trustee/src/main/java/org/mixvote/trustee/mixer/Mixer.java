@@ -2,8 +2,6 @@ package org.mixvote.trustee.mixer;
 
 import io.vertx.core.Vertx;
 import java.io.IOException;
-import java.util.ArrayDeque;
-import java.util.Deque;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import org.mixvote.client.relay.BlobRelay;
@@ -15,6 +13,7 @@ import org.mixvote.trustee.Trustee;
 import org.mixvote.trustee.TrusteeDecorator;
 import org.mixvote.trustee.TrusteeOptions;
 import org.mixvote.trustee.node.AdminExtension;
+import org.mixvote.trustee.node.ResourceStack;
 import org.mixvote.trustee.node.TrusteeNode;
 
 /** A running mixer: a trustee, its connections to the replicas, and its listeners. */
@@ -23,11 +22,11 @@ public final class Mixer implements AutoCloseable {
   private static final int MAXIMUM_EVENT_LOOP_COUNT = 2;
 
   private final Trustee trustee;
-  private final Deque<Runnable> closeActions;
+  private final ResourceStack resources;
 
-  private Mixer(Trustee trustee, Deque<Runnable> closeActions) {
+  private Mixer(Trustee trustee, ResourceStack resources) {
     this.trustee = trustee;
-    this.closeActions = closeActions;
+    this.resources = resources;
   }
 
   /** Starts a mixer and binds its listeners. The replicas may start later. */
@@ -46,13 +45,13 @@ public final class Mixer implements AutoCloseable {
             decorator,
             _ -> Map.of());
     int coreCount = Runtime.getRuntime().availableProcessors();
-    Deque<Runnable> closeActions = new ArrayDeque<>();
+    ResourceStack resources = new ResourceStack();
     try {
       Vertx vertx =
           VertxFactory.createVertx(
               Math.clamp(coreCount / CORES_PER_EVENT_LOOP, 1, MAXIMUM_EVENT_LOOP_COUNT));
       // Closing Vert.x closes both listeners.
-      closeActions.push(() -> vertx.close().await());
+      resources.addResource(() -> vertx.close().await());
       BlobRelay relay =
           new BlobRelay(
               vertx,
@@ -60,16 +59,22 @@ public final class Mixer implements AutoCloseable {
               configuration.addresses(),
               configuration.key(),
               RelayStorage.NONE);
-      closeActions.push(relay::close);
+      resources.addResource(relay);
       RemoteBoard board = new RemoteBoard(vertx, configuration, relay);
-      closeActions.push(board::close);
+      resources.addResource(board);
       Trustee trustee =
           TrusteeNode.startTrustee(
               vertx, configuration.addresses(), options, board, AdminExtension.NONE);
-      closeActions.push(trustee::close);
+      resources.addResource(trustee);
       Router router = new Router();
       relay.addRoutes(router, decorator.relay());
-      MixerListener.start(vertx, configuration, trustee, router);
+      CheckpointRoute.addRoute(router, configuration.manifest(), trustee);
+      TrusteeNode.startNodeListener(
+          vertx,
+          configuration.manifest(),
+          configuration.key(),
+          configuration.getNodeAddress(),
+          router);
       board
           .getTermination()
           .exceptionally(
@@ -77,9 +82,9 @@ public final class Mixer implements AutoCloseable {
                 trustee.raiseAlarm(Futures.unwrap(failure));
                 return null;
               });
-      return new Mixer(trustee, closeActions);
+      return new Mixer(trustee, resources);
     } catch (IOException | RuntimeException exception) {
-      closeActions.forEach(Runnable::run);
+      resources.close();
       throw exception;
     }
   }
@@ -91,9 +96,7 @@ public final class Mixer implements AutoCloseable {
 
   /** Stops the duties, persists the newest checkpoint and unlocks the data directory. */
   @Override
-  public synchronized void close() {
-    while (!closeActions.isEmpty()) {
-      closeActions.pop().run();
-    }
+  public void close() {
+    resources.close();
   }
 }

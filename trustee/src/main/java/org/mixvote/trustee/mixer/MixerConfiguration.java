@@ -3,6 +3,7 @@ package org.mixvote.trustee.mixer;
 import java.nio.file.Path;
 import org.mixvote.common.VerificationException;
 import org.mixvote.election.manifest.Manifest;
+import org.mixvote.election.participant.Address;
 import org.mixvote.election.participant.AddressSource;
 import org.mixvote.election.participant.KeyFile;
 import org.mixvote.election.participant.Role;
@@ -19,5 +20,9 @@ public record MixerConfiguration(
     addresses
         .getAddressBook()
         .requireCounts(manifest.getReplicas().size(), manifest.getMixers().size());
+  }
+
+  Address getNodeAddress() {
+    return addresses.getAddressBook().mixers().get(manifest.requireIndex(key)).node();
   }
 }

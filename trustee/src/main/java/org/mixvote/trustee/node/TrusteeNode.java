@@ -1,11 +1,21 @@
 package org.mixvote.trustee.node;
 
 import io.vertx.core.Vertx;
+import io.vertx.core.http.HttpServerOptions;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.List;
+import org.mixvote.election.manifest.Manifest;
 import org.mixvote.election.participant.Address;
 import org.mixvote.election.participant.AddressSource;
+import org.mixvote.election.participant.KeyFile;
 import org.mixvote.election.participant.TrusteeId;
+import org.mixvote.tlog.key.VerifyingKey;
+import org.mixvote.transport.Futures;
+import org.mixvote.transport.NodeTls;
+import org.mixvote.transport.http.HttpListener;
+import org.mixvote.transport.http.ListenerLimits;
+import org.mixvote.transport.http.Router;
 import org.mixvote.trustee.Trustee;
 import org.mixvote.trustee.TrusteeOptions;
 import org.mixvote.trustee.board.TrusteeBoard;
@@ -15,6 +25,22 @@ public final class TrusteeNode {
   private static final Duration CHECKPOINT_COMPARISON_INTERVAL = Duration.ofSeconds(30);
 
   private TrusteeNode() {}
+
+  /** Binds a node listener, which admits only the trustees of {@code manifest}. */
+  public static HttpListener startNodeListener(
+      Vertx vertx, Manifest manifest, KeyFile key, Address address, Router router)
+      throws IOException {
+    List<VerifyingKey> trusteeKeys =
+        manifest.getTrustees().stream()
+            .map(trustee -> manifest.getIdentity(trustee).signingKey())
+            .toList();
+    HttpServerOptions options =
+        new NodeTls(key.getSigningKey())
+            .configureServer(
+                new HttpServerOptions().setHost(address.host()).setPort(address.port()),
+                trusteeKeys);
+    return Futures.await(HttpListener.start(vertx, options, router, ListenerLimits.NODE));
+  }
 
   /**
    * Starts the trustee, its checkpoint comparison and, if it has an address, its admin listener.

@@ -1,4 +1,4 @@
-package org.mixvote.replica;
+package org.mixvote.trustee.node;
 
 import java.util.ArrayDeque;
 import java.util.Deque;
@@ -6,12 +6,12 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /** Closes resources in reverse order of their creation, each of them once. */
-final class ResourceStack implements AutoCloseable {
+public final class ResourceStack implements AutoCloseable {
   private static final Logger LOGGER = LoggerFactory.getLogger(ResourceStack.class);
 
   private final Deque<AutoCloseable> resources = new ArrayDeque<>();
 
-  synchronized void addResource(AutoCloseable resource) {
+  public synchronized void addResource(AutoCloseable resource) {
     resources.push(resource);
   }
 
