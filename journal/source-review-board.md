@@ -60,6 +60,34 @@ replayed the last batch without its cryptographic checks.
 | tlog-tiles | Bundles are not compressed; the origin is not a URL; a reader does not fall back from a deleted partial tile to the full one | Recommendations and an option only |
 | RFC 8032 | We use the cofactored equation | A faulty replica can sign so that a cofactorless third-party tool refuses its line |
 
+## Comparison with the QBFT specification
+
+A second model repeated the consensus part at a00193d. It did not find the paper's text either, so the paper's proofs remain
+unread. It opened:
+
+- Consensys/qbft-formal-spec-and-verification at 1630128: `dafny/spec/L1/node.dfy` and `node_auxiliary_functions.dfy`, without
+  their comments. QBFT is a variant of IBFT. Its Dafny proofs were not opened or run.
+- A Rust translation of `node.dfy`, repository unknown, whose comments quote the paper's numbered lines: `Start`, the three rules
+  of the normal case (lines 1 to 10), and lines 1 to 16 of the round change. Algorithm 4 was seen only in partial quotations.
+
+| QBFT | Ours | Difference |
+| --- | --- | --- |
+| `quorum`, `f` | `LogIdentity` | None for n = 3f + 1 |
+| `proposer` | `Ledger.getLeaderIndex` | Round 0 keeps the last author; QBFT rotates. Hence our censorship rule |
+| `UponBlockTimeout` | `proposeBlock`, `BlockPacer` | Timing |
+| `UponProposal`, `isValidProposal` | `isAcceptableProposal`, `prepareProposal` | The link authenticates a proposal, which is unsigned and never relayed. As in QBFT, and unlike the paper, a justified proposal advances the round, and one for the current round does not restart the timer. We also send a ROUND-CHANGE on advancing |
+| `UponPrepare` | `commitPreparedBlock` | QBFT commits only a proposal that it has accepted. We follow the paper's lines 4 to 7, where the quorum suffices: f + 1 honest replicas have validated the block |
+| `UponCommit` | `findDecidedBlock` | QBFT decides in the current round. We accept any round, as in the paper's line 8 |
+| `UponNewBlock`, `ValidNewBlock` | `BlockFetcher` | The same check; blocks are requested instead of broadcast |
+| `UponRoundTimeout` | `expireRound`, `RoundTimer` | Timing, as in the table above |
+| `UponRoundChange`, with a quorum | `buildJustifiedProposal` | None: both need the prepared block from a ROUND-CHANGE |
+| `UponRoundChange`, with f + 1 | `joinHigherRound` | We take the f + 1 highest rounds, one of the sets that QBFT allows |
+| `validRoundChange` | `VoteStatement`, `isRoundChangeFor` | None: a prepared round is below the round, and present exactly if the hash is |
+| `isProposalJustification` | `isJustified`, `ProposalValidator` | QBFT also compares the highest ROUND-CHANGE's hash with the block; see below. Our blocks hold no round, so nothing replaces it. We validate the entries of a prepared block again |
+
+No difference affects agreement. QBFT keeps every message, and we keep each signer's highest round, so we can miss an earlier
+round's quorum and need another round. QBFT has no crashes or disks: the rejoin rules rest on the simulator alone.
+
 ## Suspicions that proved wrong
 
 - `isJustified` does not compare the highest ROUND-CHANGE's block hash with the proposal's. It requires a PREPARE quorum for the
