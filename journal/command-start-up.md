@@ -14,7 +14,15 @@ Netty, 0.2 s for picocli and 0.6 s in the compiler. Cryptography takes under 0.1
 | B | The second row, with Vert.x and Jackson initialized on other threads and inline string concatenation | 1.1-1.6 s | yes |
 | B | That, with a class-data archive that the first run writes | 2.6 s once, then 0.8-1.2 s | no |
 
-The two changes of the fourth row were not measured by themselves, nor on machine A.
+The preloading of the fourth row needs a workaround for `System.err`, so it was later measured by itself: two packages ran
+alternately on 2 vCPUs of a 32-vCPU EPYC machine, 12 times for each command. Medians and ranges:
+
+| Command | Without preloading | With it |
+| --- | --- | --- |
+| `vote` | 1.48 s (1.19-1.62) | 1.12 s (0.92-1.29) |
+| `receipt check` | 1.43 s (1.08-1.49) | 1.10 s (0.90-1.39) |
+
+So it stays. Inline string concatenation was not measured by itself.
 
 **Choice.** No cache. A shipped cache holds executable classes that nobody can check by rebuilding the package, in the
 program that sees the vote. A local one needs a running election to train on, or doubles the first run, and a voter's
