@@ -16,7 +16,12 @@ import { base64, hex, utf8ToBytes } from "../src/protocol/encoding";
 import { GENERATOR, tryDecodePoint } from "../src/protocol/group";
 import { decodeElection } from "../src/protocol/manifest";
 import { hashLeaf } from "../src/protocol/merkle";
-import { computeTrackingCode, parseReceipt, parseTrackingCode } from "../src/protocol/receipt";
+import {
+  computeTrackingCode,
+  decodeReceiptFile,
+  parseReceipt,
+  parseTrackingCode,
+} from "../src/protocol/receipt";
 import { computeRollbackNonce } from "../src/protocol/rollback";
 import { contradictsReceipt, decodeStatement } from "../src/protocol/statement";
 import vectors from "./client-vectors.json";
@@ -134,6 +139,13 @@ test("refuses a malformed signature line of an unknown key", () => {
   for (const [line, expectedError] of Object.entries(expectedErrors)) {
     assert.throws(() => parseWithLines(...SIGNATURE_LINES, line), expectedError);
   }
+});
+
+test("reads a receipt file with a byte-order mark and CRLF, but not invalid UTF-8", () => {
+  for (const text of [RECEIPT, `\ufeff${RECEIPT.replaceAll("\n", "\r\n")}`]) {
+    assert.equal(decodeReceiptFile(utf8ToBytes(text)), RECEIPT);
+  }
+  assert.throws(() => decodeReceiptFile(utf8ToBytes(RECEIPT).with(0, 0xff)), /utf-8/);
 });
 
 test("a later ballot contradicts a receipt only if revoting is off", () => {
