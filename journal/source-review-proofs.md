@@ -65,5 +65,5 @@ extreme in each radix, against Bouncy Castle and `BigInteger`.
   All are hashed now, and only the deferred path also hashes a secret salt. A shuffle's nonces still enter a variable-time
   MSM. [batching-weights.md](batching-weights.md) has both arguments.
 - A backup and an adopted disk are trusted like the node's own disk: their checksums are not keyed.
-- Entries bind the election id but not the log's first entry. A second board under the same manifest would accept
-  trustees' entries from the first, so a rerun needs a new manifest. The runbook now says so; nothing enforces it.
+- Entries bound the election id but not the log's first entry, so a second board under the same manifest accepted trustees'
+  entries from the first. [log-binding.md](log-binding.md) has the fix, and why a rerun still needs a new manifest.

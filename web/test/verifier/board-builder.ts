@@ -73,6 +73,10 @@ export class BoardBuilder {
     this.appendTick(0);
   }
 
+  get firstEntryHash(): Uint8Array {
+    return hashLeaf(this.entries[0]!);
+  }
+
   appendEntry(type: number, ...parts: Uint8Array[]): void {
     this.entries.push(concatBytes(Uint8Array.of(type), ...parts));
   }
@@ -89,8 +93,9 @@ export class BoardBuilder {
       this.election.id,
       header,
       ...body,
+      this.firstEntryHash,
     );
-    this.entries.push(concatBytes(header, ...body, signature));
+    this.entries.push(concatBytes(header, ...body, this.firstEntryHash, signature));
   }
 
   /** Returns the `stored_blob` of one record. */
@@ -103,6 +108,7 @@ export class BoardBuilder {
           `replica ${index}`,
           encodeLabel("blob-stored"),
           this.election.id,
+          this.firstEntryHash,
           ...reference,
         ),
       ),

@@ -2,7 +2,7 @@ import { requireCheck } from "../../protocol/encoding";
 
 /** The board time and the uptime, in milliseconds. */
 export class Clock {
-  hasStarted = false;
+  private hasStarted = false;
   uptime = 0;
   private exactTime = 0n;
 

@@ -41,6 +41,7 @@ export class ElectionState {
   /** Present once the cascade is sealed. */
   decryption?: Decryption;
   outcome?: "certified" | "too_few_ballots";
+  private firstEntryHash?: string;
   private readonly clock: Clock;
   private readonly schedule: Schedule;
 
@@ -60,6 +61,7 @@ export class ElectionState {
 
   applyEntry(entry: Uint8Array, location: EntryLocation): void {
     this.dispatchEntry(new ByteReader(entry), location);
+    this.firstEntryHash ??= location.entryHash;
     this.cascade.advanceSchedule();
     if (!this.cascade.isSealed) return;
     this.decryption ??= new Decryption(
@@ -74,7 +76,7 @@ export class ElectionState {
     const type = reader.readUint(1);
     if (type === ENTRY_TYPES.tick) return this.applyTick(reader);
     requireCheck(
-      this.clock.hasStarted,
+      this.firstEntryHash,
       "premature",
       `the first entry has type ${type}, expected a tick`,
     );
@@ -90,7 +92,7 @@ export class ElectionState {
       case ENTRY_TYPES.reschedule:
         return this.schedule.applyReschedule(reader);
     }
-    const entry = readTrusteeEntry(this.election, type, reader, location);
+    const entry = readTrusteeEntry(this.election, this.firstEntryHash, type, reader, location);
     this.applyTrusteeEntry(entry);
     this.storedBlobs.push(...entry.storedBlobs);
   }

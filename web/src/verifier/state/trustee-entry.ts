@@ -162,6 +162,7 @@ function readBody(
 /** `reader` holds the whole entry, and has read its type and version. */
 export function readTrusteeEntry(
   election: Election,
+  firstEntryHash: string,
   type: number,
   reader: ByteReader,
   location: EntryLocation,
@@ -173,6 +174,7 @@ export function readTrusteeEntry(
     acknowledgements.set(reference, readSignatures(reader));
     return reference;
   });
+  const signedFirstEntryHash = readHexHash(reader);
   const message = concatBytes(encodeLabel("trustee-entry"), election.id, reader.copyBytesSince(0));
   const signature = reader.readBytes(SIGNATURE_BYTE_COUNT);
   reader.requireEnd();
@@ -180,6 +182,11 @@ export function readTrusteeEntry(
     isSignedBy(author.signingKey, signature, message),
     "invalid_signature",
     `invalid signature of ${author.name}`,
+  );
+  requireCheck(
+    signedFirstEntryHash === firstEntryHash,
+    "invalid_content",
+    `the first entry hash is ${signedFirstEntryHash}, expected ${firstEntryHash}`,
   );
   for (const [blob, signatures] of acknowledgements) {
     requireCheck(
@@ -189,6 +196,7 @@ export function readTrusteeEntry(
         concatBytes(
           encodeLabel("blob-stored"),
           election.id,
+          hex.decode(firstEntryHash),
           hex.decode(blob.id),
           encodeDimensions(blob),
         ),

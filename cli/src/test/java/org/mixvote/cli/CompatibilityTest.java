@@ -43,6 +43,8 @@ import org.mixvote.replica.Replica;
 import org.mixvote.replica.ReplicaConfiguration;
 import org.mixvote.replica.ReplicaDecorator;
 import org.mixvote.tlog.checkpoint.Receipt;
+import org.mixvote.trustee.mixer.Mixer;
+import org.mixvote.trustee.mixer.MixerConfiguration;
 import org.mixvote.trustee.storage.TrusteeDirectory;
 
 /**
@@ -52,9 +54,9 @@ import org.mixvote.trustee.storage.TrusteeDirectory;
 @Timeout(300)
 class CompatibilityTest {
   private static final String ELECTION_ID =
-      "55e2cf9a9b63e47830ab7edd89f6dcde3447f7f7f1744c3ed72c1d9ae7d85e25";
-  private static final String PENDING_TRACKING_CODE = "0000-0003-AC7Y-SZSJ-E2TX-SGSG-GZMW-6WER";
-  private static final int ARCHIVED_LOG_SIZE = 163;
+      "3fa7f67b4a1f5dcdc602643849a44724c4b891da68b9f13ce517fd0d3408e7c0";
+  private static final String PENDING_TRACKING_CODE = "0000-0005-2BGM-W4RD-7CHE-QPWW-CEEV-TRCD";
+  private static final int ARCHIVED_LOG_SIZE = 279;
 
   /** Later than the fixture's last tick, whatever this machine's clock shows. */
   private static final Instant RESTART_TIME = Instant.parse("2028-01-01T00:00:00Z");
@@ -66,6 +68,8 @@ class CompatibilityTest {
   private static final String LETTER_OPTIONS =
       " --key ./PARTY/secret.key --data-directory ./PARTY/data --url https://vote.example.org"
           + MANIFEST_OPTIONS;
+  private static final String POSTPONE_COMMAND =
+      "postpone submit ./public/NAME.json --signature ./public/NAME-replica-1.bin ./public/NAME-replica-2.bin ./public/NAME-replica-3.bin";
   private static final Pattern CODE = Pattern.compile("\\w{4}(-\\w{4}){5}");
 
   private final List<AutoCloseable> resources = new ArrayList<>();
@@ -182,7 +186,7 @@ class CompatibilityTest {
 
   @Test
   void archiveAuditsToTheKnownTally() {
-    assertTally(fixture.runCommand("audit ./auditor/archive --json" + ID_OPTION));
+    assertTally(fixture.runCommand("audit ./auditor/archive --json" + ID_OPTION), 6);
   }
 
   @Test
@@ -191,15 +195,15 @@ class CompatibilityTest {
         fixture.runCommand(
             "audit ./auditor/archive --json --state-file ./auditor/audit-state.json" + ID_OPTION);
 
-    assertTally(audit);
-    assertThat(audit.output()).contains("verified " + ARCHIVED_LOG_SIZE + " entries and 8 proofs");
+    assertTally(audit, 6);
+    assertThat(audit.output()).contains("verified " + ARCHIVED_LOG_SIZE + " entries and 9 proofs");
   }
 
   @Test
   void replicasExtendTheLogAndHonorReceiptsPendingBallotsAndProposals() throws Exception {
-    startReplicas();
+    startReplicas("data");
 
-    assertTally(fixture.runCommand("audit" + BOARD_OPTIONS));
+    assertTally(fixture.runCommand("audit" + BOARD_OPTIONS), 6);
     assertThat(checkReceipt("./voter/counted.receipt")).isEqualTo("counted");
     assertThat(checkReceipt("./voter/replaced.receipt")).isEqualTo("replaced");
     assertThat(checkReceipt("./voter/reissued.receipt")).isEqualTo("replaced");
@@ -209,9 +213,53 @@ class CompatibilityTest {
     assertResubmission(
         "reissue submit ./public/reissue.json --signature ./public/reissue-registrar-0.bin ./public/reissue-registrar-1.bin",
         "reissue.receipt");
-    assertResubmission(
-        "postpone submit ./public/postponement.json --signature ./public/postponement-replica-1.bin ./public/postponement-replica-2.bin ./public/postponement-replica-3.bin",
-        "postponement.receipt");
+    assertResubmission(POSTPONE_COMMAND.replace("NAME", "postponement"), "postponement.receipt");
+  }
+
+  /** The trustees must derive the secrets behind their logged deals and commitments again. */
+  @Test
+  void electionWithOpenPollsRunsToItsResult() throws Exception {
+    AddressBook addresses = startReplicas("voting-data");
+    startMixers(addresses, "voting-data");
+    assertThat(queryBoard("status", "phase")).isEqualTo("voting");
+
+    Files.write(
+        fixture.resolvePath("codes"),
+        List.of(
+            readCodes("registrar-0/mail-merge").getLast(),
+            readCodes("registrar-1/mail-merge").getLast()));
+    fixture
+        .runCommand(
+            "vote --voter 11 --codes ./codes --answer bridge=no --receipt ./new.receipt"
+                + BOARD_OPTIONS)
+        .assertSuccess();
+    for (String name : List.of("postponement", "early-close")) {
+      fixture
+          .runCommand(
+              (POSTPONE_COMMAND + " --receipt ./NAME.receipt").replace("NAME", name)
+                  + BOARD_OPTIONS)
+          .assertSuccess();
+    }
+    for (URI url : addresses.getPublicUrls()) {
+      Polling.waitUntil(() -> fetchStatus(url).phase().equals("finished"));
+    }
+
+    assertTally(fixture.runCommand("audit" + BOARD_OPTIONS), 7);
+    assertThat(checkReceipt("./voter/counted.receipt")).isEqualTo("counted");
+    assertThat(checkReceipt("./new.receipt")).isEqualTo("counted");
+  }
+
+  @Test
+  void evidenceStillProvesItsContradiction() {
+    assertThat(
+            fixture
+                .runCommand("receipt verify-evidence ./voter/evidence.json" + MANIFEST_OPTIONS)
+                .assertSuccess()
+                .output())
+        .contains(
+            "of roll index 4 at log index 143",
+            "Replica 0 signed that at log size 152",
+            "Replica 1 signed that at log size 153");
   }
 
   @ParameterizedTest(name = "{0}")
@@ -245,19 +293,22 @@ class CompatibilityTest {
             "registrar letters --output-directory ./letters"
                 + LETTER_OPTIONS.replace("PARTY", "registrar-0")),
         Arguments.of(
+            "voter/evidence.json",
+            "receipt verify-evidence ./voter/evidence.json" + MANIFEST_OPTIONS),
+        Arguments.of(
             "auditor/audit-state.json",
             "audit ./auditor/archive --state-file ./auditor/audit-state.json" + ID_OPTION));
   }
 
   /** Returns once every replica has applied a block that is newer than the fixture. */
-  private void startReplicas() throws Exception {
+  private AddressBook startReplicas(String directoryName) throws Exception {
     LoopbackPorts ports = LoopbackPorts.reserveBlock();
     resources.add(ports);
     AddressBook addresses = ports.allocateAddresses(4, 2);
     addresses.write(fixture.resolvePath("new-addresses.json"));
     Clock clock = Clock.offset(Clock.systemUTC(), Duration.between(Instant.now(), RESTART_TIME));
     for (int index = 0; index < addresses.replicas().size(); index++) {
-      NodeSettings settings = fixture.readSettings("replica-" + index);
+      NodeSettings settings = fixture.readSettings("replica-" + index, directoryName);
       ReplicaConfiguration configuration =
           new ReplicaConfiguration(
               settings.readManifest(),
@@ -270,15 +321,32 @@ class CompatibilityTest {
       resources.add(Replica.start(configuration, ReplicaDecorator.NONE, clock));
     }
     for (URI url : addresses.getPublicUrls()) {
-      Polling.waitUntil(() -> hasNewBlock(url));
+      Polling.waitUntil(() -> hasNewBlock(fetchStatus(url)));
+    }
+    return addresses;
+  }
+
+  private void startMixers(AddressBook addresses, String directoryName) throws IOException {
+    for (int index = 0; index < addresses.mixers().size(); index++) {
+      NodeSettings settings = fixture.readSettings("mixer-" + index, directoryName);
+      resources.add(
+          Mixer.start(
+              new MixerConfiguration(
+                  settings.readManifest(),
+                  () -> addresses,
+                  settings.readKey(Role.MIXER),
+                  settings.dataDirectory())));
     }
   }
 
-  private static boolean hasNewBlock(URI replicaUrl) throws IOException {
+  private static boolean hasNewBlock(ElectionStatus status) {
+    return status.replica().availability().equals("ready")
+        && status.boardTimeMs() >= RESTART_TIME.toEpochMilli();
+  }
+
+  private static ElectionStatus fetchStatus(URI replicaUrl) throws IOException {
     try (InputStream body = replicaUrl.resolve(ElectionStatus.PATH).toURL().openStream()) {
-      ElectionStatus status = ElectionStatus.fromJson(body.readAllBytes());
-      return status.replica().availability().equals("ready")
-          && status.boardTimeMs() >= RESTART_TIME.toEpochMilli();
+      return ElectionStatus.fromJson(body.readAllBytes());
     }
   }
 
@@ -299,9 +367,10 @@ class CompatibilityTest {
         .isEqualTo(Long.toString(expected.getIndex()));
   }
 
-  private static void assertTally(CommandResult audit) {
+  private static void assertTally(CommandResult audit, int yesCount) {
     assertThat(audit.assertSuccess().parseJson().required("tally"))
-        .hasToString("{\"bridge\":{\"choices\":{\"yes\":6,\"no\":4},\"blank\":1}}");
+        .hasToString(
+            "{\"bridge\":{\"choices\":{\"yes\":%s,\"no\":4},\"blank\":1}}".formatted(yesCount));
   }
 
   private static void assertDatabase(Path dataDirectory, boolean expectedIntact)
@@ -313,7 +382,7 @@ class CompatibilityTest {
             new StoreOwner(node.electionId(), node.index()))) {
       assertThat(store.readDiskStatus().isIntact()).isEqualTo(expectedIntact);
       assertThat(store.readRoot(ARCHIVED_LOG_SIZE).toHex())
-          .isEqualTo("7127c54e6462dd6afe92d9d2f6238c497e176620c5c270396087af7e6e212cc3");
+          .isEqualTo("4621c68993d12bd462cf5253bb0d77f7530ecdf4e7f2d45d79de98fed2036e50");
     }
   }
 

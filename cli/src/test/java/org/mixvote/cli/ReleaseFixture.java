@@ -3,8 +3,10 @@ package org.mixvote.cli;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Arrays;
+import java.util.EnumMap;
 import java.util.Map;
 import org.mixvote.cli.node.NodeFile;
 import org.mixvote.cli.node.NodeSettings;
@@ -31,14 +33,19 @@ record ReleaseFixture(Path root) {
   }
 
   Manifest readManifest() throws IOException {
-    return readSettings("replica-0").readManifest();
+    return readSettings("replica-0", "data").readManifest();
   }
 
-  /** Returns a node's pinned settings, with the key's absolute path replaced by the copy's. */
-  NodeSettings readSettings(String party) throws IOException {
-    Path dataDirectory = resolvePath(party + "/data");
-    return PinnedNode.read(dataDirectory)
-        .toSettings(dataDirectory, Map.of(NodeFile.KEY, resolvePath(party + "/secret.key")));
+  /** Returns a node's pinned settings, with absolute paths replaced by the copy's. */
+  NodeSettings readSettings(String party, String directoryName) throws IOException {
+    Path dataDirectory = resolvePath(party + "/" + directoryName);
+    Map<NodeFile, Path> files = new EnumMap<>(NodeFile.class);
+    files.put(NodeFile.KEY, resolvePath(party + "/secret.key"));
+    Path passphraseFile = resolvePath(party + "/passphrase");
+    if (Files.exists(passphraseFile)) {
+      files.put(NodeFile.PASSPHRASE, passphraseFile);
+    }
+    return PinnedNode.read(dataDirectory).toSettings(dataDirectory, files);
   }
 
   /** Runs {@code command}, in which a word that starts with "./" is a path in the copy. */

@@ -6,7 +6,6 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
 import org.jspecify.annotations.Nullable;
-import org.mixvote.common.Hash;
 import org.mixvote.election.participant.TrusteeId;
 import org.mixvote.election.state.ElectionSnapshot;
 import org.mixvote.election.verification.TranscriptVerifier;
@@ -158,16 +157,11 @@ public final class Trustee implements AutoCloseable {
 
   /** Requires a view, because the secrets depend on the log's first entry. */
   private DutyContext createContext() {
-    Hash firstEntryHash =
-        views
-            .findNewestView()
-            .flatMap(view -> view.snapshot().clock().firstEntryHash())
-            .orElseThrow();
     TranscriptVerifier verifier =
         new TranscriptVerifier(
             options.manifest(), board, Optional.of(options.directory().resolve("cache")));
     TrusteeProver prover =
-        new SeededProver(options.manifest(), options.key(), firstEntryHash, verifier);
+        new SeededProver(options.manifest(), options.key(), views.getFirstEntryHash(), verifier);
     return new DutyContext(
         self,
         views,

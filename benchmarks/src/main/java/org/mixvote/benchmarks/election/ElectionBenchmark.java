@@ -283,10 +283,7 @@ public final class ElectionBenchmark {
 
   private TrusteeProver createProver(TrusteeId trustee) {
     return new SeededProver(
-        manifest,
-        election.getKey(trustee),
-        driver.getSnapshot().clock().firstEntryHash().orElseThrow(),
-        verifier);
+        manifest, election.getKey(trustee), driver.getSnapshot().getFirstEntryHash(), verifier);
   }
 
   private Map<Integer, Deal> getDeals(TrusteeId trustee) {

@@ -139,7 +139,7 @@ public final class RelayBenchmark implements AutoCloseable {
       if (driver.getLease().holder().equals(self)) {
         // Each upload fails after its delivery, because no process here acknowledges storage.
         for (Blob blob : ownBlobs) {
-          var _ = relay.uploadBlob(blob, connection);
+          var _ = relay.uploadBlob(driver.getSnapshot().getFirstEntryHash(), blob, connection);
         }
       } else {
         timeDelivery(driver.getLease(), leaseStartTime);

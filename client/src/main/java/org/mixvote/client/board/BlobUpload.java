@@ -36,13 +36,16 @@ final class BlobUpload {
   private static final int WINDOW_SIZE = 2;
 
   private final LogIdentity identity;
+  private final Hash firstEntryHash;
   private final Blob blob;
   private final Hash blobId;
   private final CompletableFuture<?> result;
 
-  private BlobUpload(LogIdentity identity, Blob blob, CompletableFuture<?> result) {
+  private BlobUpload(
+      LogIdentity identity, Hash firstEntryHash, Blob blob, CompletableFuture<?> result) {
     this.result = result;
     this.identity = identity;
+    this.firstEntryHash = firstEntryHash;
     this.blob = blob;
     this.blobId = blob.getReference().id();
   }
@@ -53,20 +56,21 @@ final class BlobUpload {
    */
   static CompletableFuture<StoredBlob> start(
       LogIdentity identity,
+      Hash firstEntryHash,
       List<HttpCopy> replicas,
       Blob blob,
       Map<TrusteeId, CompletableFuture<?>> deliveries) {
     CompletableFuture<StoredBlob> result = new CompletableFuture<>();
-    BlobUpload upload = new BlobUpload(identity, blob, result);
+    BlobUpload upload = new BlobUpload(identity, firstEntryHash, blob, result);
     BackgroundTasks.runTask(() -> upload.collectQuorum(replicas, deliveries), result, () -> {});
     return result;
   }
 
   /** Starts the upload to one replica. It stops when the future is done or cancelled. */
   static CompletableFuture<ReplicaSignature> startSingle(
-      LogIdentity identity, HttpCopy replica, int replicaIndex, Blob blob) {
+      LogIdentity identity, Hash firstEntryHash, HttpCopy replica, int replicaIndex, Blob blob) {
     CompletableFuture<ReplicaSignature> result = new CompletableFuture<>();
-    BlobUpload upload = new BlobUpload(identity, blob, result);
+    BlobUpload upload = new BlobUpload(identity, firstEntryHash, blob, result);
     BackgroundTasks.runTask(
         () -> upload.retryUpload(replica, replicaIndex, SINGLE_REPLICA_RETRY_TIMEOUT),
         result,
@@ -182,7 +186,8 @@ final class BlobUpload {
     ReplicaSignature acknowledgement =
         new ReplicaSignature(replicaIndex, Signature.fromBytes(response));
     if (!identity.isValidSignature(
-        StoredBlob.buildMessage(identity.logId(), blob.getReference()), acknowledgement)) {
+        StoredBlob.buildMessage(identity.logId(), firstEntryHash, blob.getReference()),
+        acknowledgement)) {
       throw new MalformedDataException("the acknowledgement is not a valid signature");
     }
     return acknowledgement;

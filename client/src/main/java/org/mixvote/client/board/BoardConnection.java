@@ -9,6 +9,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
+import org.mixvote.common.Hash;
 import org.mixvote.election.manifest.Manifest;
 import org.mixvote.election.participant.AddressSource;
 import org.mixvote.election.participant.TrusteeId;
@@ -76,17 +77,18 @@ public final class BoardConnection implements AutoCloseable {
 
   /**
    * Stores {@code blob} on a quorum of replicas, after awaiting each replica's entry in {@code
-   * deliveries}. A repeated call sends only missing chunks.
+   * deliveries}. A repeated call sends only missing chunks. Only acknowledgements for the log that
+   * starts with {@code firstEntryHash} count.
    */
   public CompletableFuture<StoredBlob> uploadBlob(
-      Blob blob, Map<TrusteeId, CompletableFuture<?>> deliveries) {
-    return BlobUpload.start(verifier.getIdentity(), replicas, blob, deliveries);
+      Hash firstEntryHash, Blob blob, Map<TrusteeId, CompletableFuture<?>> deliveries) {
+    return BlobUpload.start(verifier.getIdentity(), firstEntryHash, replicas, blob, deliveries);
   }
 
   /** Stores {@code blob} on one replica only, which does not make it part of the board. */
-  public CompletableFuture<?> sendBlob(int replicaIndex, Blob blob) {
+  public CompletableFuture<?> sendBlob(Hash firstEntryHash, int replicaIndex, Blob blob) {
     return BlobUpload.startSingle(
-        verifier.getIdentity(), replicas.get(replicaIndex), replicaIndex, blob);
+        verifier.getIdentity(), firstEntryHash, replicas.get(replicaIndex), replicaIndex, blob);
   }
 
   /**

@@ -63,7 +63,8 @@ public final class BlobRelay implements AutoCloseable {
   }
 
   /** Stores {@code blob} on a quorum of replicas: by relay if it is large and part of a shuffle. */
-  public CompletableFuture<StoredBlob> uploadBlob(Blob blob, BoardConnection connection) {
+  public CompletableFuture<StoredBlob> uploadBlob(
+      Hash firstEntryHash, Blob blob, BoardConnection connection) {
     Map<TrusteeId, CompletableFuture<?>> deliveries =
         registry
             .findLiveTransfer(context.self())
@@ -71,7 +72,7 @@ public final class BlobRelay implements AutoCloseable {
             .map(transfer -> transfer.sendBlob(blob))
             .orElse(Map.of());
     registry.notifyWaiters();
-    return connection.uploadBlob(blob, deliveries);
+    return connection.uploadBlob(firstEntryHash, blob, deliveries);
   }
 
   /**

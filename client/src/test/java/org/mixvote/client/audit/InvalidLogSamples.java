@@ -26,15 +26,19 @@ import org.mixvote.election.entry.ReissueEntry;
 import org.mixvote.election.entry.Reschedule;
 import org.mixvote.election.entry.ResultMessage;
 import org.mixvote.election.entry.ShuffleMessage;
+import org.mixvote.election.entry.TrusteeEntry;
 import org.mixvote.election.manifest.ManifestBuilder;
 import org.mixvote.election.state.time.Schedule;
 import org.mixvote.math.Point;
 import org.mixvote.math.Scalar;
 import org.mixvote.tlog.entry.Tick;
 import org.mixvote.tlog.key.Signature;
+import org.mixvote.tlog.merkle.MerkleHash;
 
 /** Certified logs of otherwise honest elections in which one entry breaks a state rule. */
 final class InvalidLogSamples {
+  private static final Hash OTHER_FIRST_ENTRY_HASH = MerkleHash.hashLeaf(new Tick(1).toEntry());
+
   private InvalidLogSamples() {}
 
   static List<Sample> listSamples() {
@@ -177,6 +181,14 @@ final class InvalidLogSamples {
             "entry.obsolete"),
         startLeased(
             "invalid-point-in-proof", InvalidLogSamples::signInvalidProofPoint, "entry.malformed"),
+        startLeased(
+            "shuffle-of-another-log",
+            InvalidLogSamples::signForAnotherLog,
+            "entry.invalid_content"),
+        startLeased(
+            "acknowledgements-of-another-log",
+            (run, shuffle) -> run.insertMessage(ofMixer(0), acknowledgeInAnotherLog(run, shuffle)),
+            "entry.invalid_signature"),
         Sample.ofStart(
             "verdict-by-mixer",
             run -> {
@@ -274,10 +286,30 @@ final class InvalidLogSamples {
     run.insertEntry(new BallotEntry(draft.sign(rollIndex, key, Optional.empty())).toEntry());
   }
 
+  private static ShuffleMessage acknowledgeInAnotherLog(
+      SampleElection run, ShuffleMessage shuffle) {
+    return new ShuffleMessage(
+        shuffle.attempt(),
+        shuffle.inputHash(),
+        run.election.acknowledgeBlob(OTHER_FIRST_ENTRY_HASH, shuffle.output().reference()),
+        run.election.acknowledgeBlob(OTHER_FIRST_ENTRY_HASH, shuffle.reply().reference()),
+        shuffle.proof());
+  }
+
+  private static void signForAnotherLog(SampleElection run, ShuffleMessage shuffle) {
+    run.insertEntry(
+        TrusteeEntry.sign(
+                run.election.getManifest(),
+                OTHER_FIRST_ENTRY_HASH,
+                run.election.getKey(ofMixer(0)),
+                acknowledgeInAnotherLog(run, shuffle))
+            .toEntry());
+  }
+
   private static void signInvalidProofPoint(SampleElection run, ShuffleMessage shuffle) {
     byte[] entry = run.election.signEntry(ofMixer(0), shuffle);
     byte[] content = Arrays.copyOf(entry, entry.length - Signature.BYTE_COUNT);
-    content[content.length - 3 * Point.BYTE_COUNT - 2 * Scalar.BYTE_COUNT] = 4;
+    content[content.length - Hash.BYTE_COUNT - 3 * Point.BYTE_COUNT - 2 * Scalar.BYTE_COUNT] = 4;
     byte[] message =
         ByteWriter.withLabel("mixvote/v1/trustee-entry")
             .writeHash(run.getElectionId())

@@ -3,21 +3,32 @@ package org.mixvote.election.entry;
 import java.util.function.Function;
 import org.mixvote.common.ByteReader;
 import org.mixvote.common.ByteWriter;
+import org.mixvote.common.Hash;
 import org.mixvote.common.VerificationException;
 import org.mixvote.election.manifest.Manifest;
 import org.mixvote.election.participant.KeyFile;
 import org.mixvote.election.participant.TrusteeId;
 import org.mixvote.tlog.key.Signature;
 
-/** A message with its author and the author's signature. */
-public record TrusteeEntry(TrusteeId author, TrusteeMessage message, Signature signature)
+/**
+ * A message with its author and the author's signature.
+ *
+ * @param firstEntryHash the leaf hash of entry 0 of the log for which the author signed. The
+ *     author's secrets depend on it, so the entry is invalid in a log that starts differently.
+ */
+public record TrusteeEntry(
+    TrusteeId author, TrusteeMessage message, Hash firstEntryHash, Signature signature)
     implements ElectionEntry {
   /** Signs {@code message}. The result is deterministic, so a retry is the same entry. */
-  public static TrusteeEntry sign(Manifest manifest, KeyFile key, TrusteeMessage message) {
+  public static TrusteeEntry sign(
+      Manifest manifest, Hash firstEntryHash, KeyFile key, TrusteeMessage message) {
     TrusteeId author = manifest.requireTrustee(key);
-    byte[] content = encodeContent(author, message).toBytes();
+    byte[] content = encodeContent(author, message, firstEntryHash).toBytes();
     return new TrusteeEntry(
-        author, message, key.getSigningKey().sign(buildSignedMessage(manifest, content)));
+        author,
+        message,
+        firstEntryHash,
+        key.getSigningKey().sign(buildSignedMessage(manifest, content)));
   }
 
   /** Tells whether {@code entry} has the type of a trustee's entry; it may still be malformed. */
@@ -48,19 +59,23 @@ public record TrusteeEntry(TrusteeId author, TrusteeMessage message, Signature s
 
   @Override
   public byte[] toEntry() {
-    return encodeContent(author, message).writeBytes(signature.toBytes()).toBytes();
+    return encodeContent(author, message, firstEntryHash).writeBytes(signature.toBytes()).toBytes();
   }
 
   static TrusteeEntry decode(ByteReader reader, Function<ByteReader, TrusteeMessage> decoder) {
     return new TrusteeEntry(
-        TrusteeId.decode(reader), decoder.apply(reader), Signature.decode(reader));
+        TrusteeId.decode(reader),
+        decoder.apply(reader),
+        reader.readHash(),
+        Signature.decode(reader));
   }
 
-  private static ByteWriter encodeContent(TrusteeId author, TrusteeMessage message) {
+  private static ByteWriter encodeContent(
+      TrusteeId author, TrusteeMessage message, Hash firstEntryHash) {
     ByteWriter writer = EntryFormat.writeHeader(message.getEntryType());
     author.encode(writer);
     message.encode(writer);
-    return writer;
+    return writer.writeHash(firstEntryHash);
   }
 
   private static byte[] buildSignedMessage(Manifest manifest, byte[] content) {

@@ -62,6 +62,11 @@ public record ElectionSnapshot(
         Optional.empty());
   }
 
+  /** Returns the leaf hash of entry 0, which distinguishes the logs of one manifest. */
+  public Hash getFirstEntryHash() {
+    return clock.firstEntryHash().orElseThrow(() -> new IllegalStateException("the log is empty"));
+  }
+
   public Phase getPhase() {
     if (getOutcome().isPresent()) {
       return Phase.FINISHED;

@@ -128,7 +128,10 @@ public final class EntryVerifier {
   }
 
   private void verifyMessage(TrusteeEntry entry) {
-    entry.message().getBlobs().forEach(blob -> blob.verify(manifest.getLogIdentity()));
+    entry
+        .message()
+        .getBlobs()
+        .forEach(blob -> blob.verify(manifest.getLogIdentity(), entry.firstEntryHash()));
     if (entry.message() instanceof DealMessage(Deal deal)) {
       deal.verify(manifest.getDkgParameters(entry.author().role()), entry.author().index());
     }

@@ -168,6 +168,7 @@ final class Fold {
       case RescheduleEntry signed ->
           schedule = schedule.withReschedule(signed.reschedule(), manifest.isRehearsal());
       case TrusteeEntry signed -> {
+        requireFirstEntryHash(signed.firstEntryHash());
         applyMessage(
             new Logged<>(signed.author(), signed.message(), logSize, hash, clock.timeMs()));
         recordBlobs(signed.message());
@@ -296,6 +297,16 @@ final class Fold {
 
   private void requireFirstTick() {
     rejectIf(logSize == 0, PREMATURE, () -> "the log must start with a tick");
+  }
+
+  private void requireFirstEntryHash(Hash firstEntryHash) {
+    Hash expected = clock.firstEntryHash().orElseThrow();
+    rejectIf(
+        !firstEntryHash.equals(expected),
+        INVALID_CONTENT,
+        () ->
+            "firstEntryHash is %s, expected %s: the entry was signed for another log"
+                .formatted(firstEntryHash, expected));
   }
 
   private Cascade requireCascade() {

@@ -8,6 +8,7 @@ import static org.mixvote.election.state.Scenarios.MANIFEST;
 import static org.mixvote.election.state.Scenarios.MIXERS;
 import static org.mixvote.election.state.Scenarios.PLACEHOLDERS;
 import static org.mixvote.election.state.Scenarios.REPLICAS;
+import static org.mixvote.election.state.rejection.RejectionCode.INVALID_CONTENT;
 import static org.mixvote.election.state.rejection.RejectionCode.INVALID_PROOF;
 import static org.mixvote.election.state.rejection.RejectionCode.INVALID_SIGNATURE;
 import static org.mixvote.election.state.rejection.RejectionCode.MALFORMED;
@@ -92,18 +93,40 @@ class CompleteLogTest {
   }
 
   @Test
+  void noTrusteeEntryIsValidInAnotherLogOfTheSameManifest() {
+    ElectionState otherLog = new ElectionState(MANIFEST, ELECTION.getRoll());
+    long firstTimeMs = Tick.fromEntry(LOG.getFirst()).timeMillis();
+    otherLog.verifyAndApply(List.of(new Tick(firstTimeMs + 1).toEntry()));
+    assertThat(LOG.stream().filter(TrusteeEntry::isTrusteeEntry))
+        .isNotEmpty()
+        .map(entry -> otherLog.beginSpeculation().tryAppend(entry))
+        .allSatisfy(
+            rejection -> {
+              assertThat(rejection.map(Rejection::code)).contains(INVALID_CONTENT);
+              assertThat(rejection.orElseThrow().message()).startsWith("firstEntryHash is");
+            });
+  }
+
+  @Test
   void entryCannotClaimAnotherAuthor() {
     ElectionDriver driver = Scenarios.startClosed();
     TrusteeEntry entry =
         TrusteeEntry.sign(
-            MANIFEST, ELECTION.getKey(ofMixer(0)), PLACEHOLDERS.createReady(ofMixer(0), 1));
+            MANIFEST,
+            ELECTION.getFirstEntryHash(),
+            ELECTION.getKey(ofMixer(0)),
+            PLACEHOLDERS.createReady(ofMixer(0), 1));
     assertThat(driver.findRejection(entry)).isEmpty();
     Map.of(ofMixer(1), INVALID_SIGNATURE, ofReplica(0), INVALID_SIGNATURE, ofMixer(5), MALFORMED)
         .forEach(
             (author, code) ->
                 assertThat(
                         driver.findRejection(
-                            new TrusteeEntry(author, entry.message(), entry.signature())))
+                            new TrusteeEntry(
+                                author,
+                                entry.message(),
+                                entry.firstEntryHash(),
+                                entry.signature())))
                     .contains(code));
   }
 

@@ -1,6 +1,5 @@
 package org.mixvote.election.testing;
 
-import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
@@ -27,9 +26,6 @@ import org.mixvote.tlog.entry.Tick;
 
 /** An in-memory log with its state. Every method that appends throws if the entry is invalid. */
 public final class ElectionDriver {
-  /** The time of the first tick: one day before polls open. */
-  public static final long START_OFFSET_MS = Duration.ofDays(1).toMillis();
-
   private final TestElection election;
   private final Manifest manifest;
   private final PlaceholderMessages placeholders;
@@ -50,7 +46,7 @@ public final class ElectionDriver {
     state.replayVerifiedEntries(verifiedLog);
     log.addAll(verifiedLog);
     if (log.isEmpty()) {
-      appendTick(getSnapshot().schedule().openingTimeMs() - START_OFFSET_MS);
+      appendEntry(election.getFirstTick().toEntry());
     }
   }
 
@@ -88,7 +84,7 @@ public final class ElectionDriver {
   }
 
   public void postMessage(TrusteeId author, TrusteeMessage message) {
-    appendEntry(election.signEntry(author, message));
+    appendEntry(signMessage(author, message));
   }
 
   /** Returns why {@code entry} cannot be appended, or empty if it can. */
@@ -97,7 +93,12 @@ public final class ElectionDriver {
   }
 
   public Optional<RejectionCode> findRejection(TrusteeId author, TrusteeMessage message) {
-    return findRejection(TrusteeEntry.sign(manifest, election.getKey(author), message));
+    return findRejection(signMessage(author, message));
+  }
+
+  private TrusteeEntry signMessage(TrusteeId author, TrusteeMessage message) {
+    return TrusteeEntry.sign(
+        manifest, getSnapshot().getFirstEntryHash(), election.getKey(author), message);
   }
 
   public void appendTick(long timeMs) {

@@ -43,6 +43,8 @@ import org.mixvote.tlog.blob.BlobReference;
 import org.mixvote.tlog.blob.StoredBlob;
 import org.mixvote.tlog.checkpoint.CertifiedCheckpoint;
 import org.mixvote.tlog.checkpoint.Checkpoint;
+import org.mixvote.tlog.entry.Tick;
+import org.mixvote.tlog.merkle.MerkleHash;
 
 /**
  * A manifest with every participant's and voter's secret, all deterministic. It has two registrars
@@ -106,6 +108,15 @@ public final class TestElection {
     return manifest;
   }
 
+  /** Returns entry 0 of the log for which this class signs entries and acknowledgements. */
+  public Tick getFirstTick() {
+    return new Tick(manifest.getOpeningTime().minusDays(1).toInstant().toEpochMilli());
+  }
+
+  public Hash getFirstEntryHash() {
+    return MerkleHash.hashLeaf(getFirstTick().toEntry());
+  }
+
   public Roll getRoll() {
     return roll;
   }
@@ -133,7 +144,7 @@ public final class TestElection {
   }
 
   public byte[] signEntry(TrusteeId author, TrusteeMessage message) {
-    return TrusteeEntry.sign(manifest, getKey(author), message).toEntry();
+    return TrusteeEntry.sign(manifest, getFirstEntryHash(), getKey(author), message).toEntry();
   }
 
   public DealMessage createDeal(TrusteeId dealer) {
@@ -185,12 +196,17 @@ public final class TestElection {
 
   /** Acknowledges {@code reference} with the smallest quorum, without storing anything. */
   public StoredBlob acknowledgeBlob(BlobReference reference) {
+    return acknowledgeBlob(getFirstEntryHash(), reference);
+  }
+
+  public StoredBlob acknowledgeBlob(Hash firstEntryHash, BlobReference reference) {
     return new StoredBlob(
         reference,
         signWithQuorum(
             key ->
                 StoredBlob.acknowledge(
                     manifest.getElectionId(),
+                    firstEntryHash,
                     reference,
                     manifest.requireIndex(key),
                     key.getSigningKey())));

@@ -114,12 +114,19 @@ final class BlobUploadRoutes implements RelayStorage, AutoCloseable {
   }
 
   private Response acknowledgeBlob(Request request) throws IOException {
+    ElectionSnapshot snapshot = snapshots.get();
+    if (snapshot.logSize() == 0) {
+      throw new HttpStatusException(
+          409, "upload_not_expected", "no blob is acknowledged at log size 0");
+    }
     BlobDescriptor descriptor = readDescriptor(request);
     if (!store.syncIfComplete(descriptor)) {
       throw new HttpStatusException(
           409, "blob_incomplete", "blob " + descriptor.getId() + " has missing chunks");
     }
-    byte[] message = StoredBlob.buildMessage(manifest.getElectionId(), descriptor.getReference());
+    byte[] message =
+        StoredBlob.buildMessage(
+            manifest.getElectionId(), snapshot.getFirstEntryHash(), descriptor.getReference());
     return Response.ofBytes(signingKey.sign(message).toBytes());
   }
 

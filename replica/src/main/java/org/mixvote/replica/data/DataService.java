@@ -123,12 +123,12 @@ public final class DataService implements ReplicaBlobs, AutoCloseable {
 
   @Override
   public CompletableFuture<StoredBlob> uploadBlob(Blob blob) {
-    return relay.uploadBlob(blob, peers);
+    return relay.uploadBlob(state.snapshots().get().getFirstEntryHash(), blob, peers);
   }
 
   @Override
   public CompletableFuture<?> sendBlob(int replicaIndex, Blob blob) {
-    return peers.sendBlob(replicaIndex, blob);
+    return peers.sendBlob(state.snapshots().get().getFirstEntryHash(), replicaIndex, blob);
   }
 
   @Override

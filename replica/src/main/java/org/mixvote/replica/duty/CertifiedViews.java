@@ -3,6 +3,7 @@ package org.mixvote.replica.duty;
 import java.util.NavigableMap;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
+import org.mixvote.common.Hash;
 import org.mixvote.election.state.ElectionSnapshot;
 import org.mixvote.tlog.checkpoint.CertifiedCheckpoint;
 import org.mixvote.trustee.board.BoardView;
@@ -37,6 +38,10 @@ public final class CertifiedViews {
 
   BoardView awaitView(long knownLogSize) throws InterruptedException {
     return feed.awaitView(knownLogSize);
+  }
+
+  Hash getFirstEntryHash() {
+    return feed.getFirstEntryHash();
   }
 
   private void publishCoveredSnapshot() {

@@ -54,7 +54,8 @@ public final class LocalBoard implements TrusteeBoard {
 
   @Override
   public CompletableFuture<?> submitMessage(TrusteeMessage message) {
-    return submitter.apply(TrusteeEntry.sign(manifest, key, message).toEntry());
+    return submitter.apply(
+        TrusteeEntry.sign(manifest, views.getFirstEntryHash(), key, message).toEntry());
   }
 
   @Override

@@ -70,8 +70,9 @@ class BlobTransferTest {
         };
     try (DataCluster cluster = new DataCluster(ELECTION, directory, mocks)) {
       cluster.publishLog(driver);
-      StoredBlob stored = cluster.connectAsMixer().uploadBlob(blob, Map.of()).join();
-      stored.verify(ELECTION.getManifest().getLogIdentity());
+      StoredBlob stored =
+          cluster.connectAsMixer().uploadBlob(ELECTION.getFirstEntryHash(), blob, Map.of()).join();
+      stored.verify(ELECTION.getManifest().getLogIdentity(), ELECTION.getFirstEntryHash());
       assertThat(stored.acknowledgements())
           .extracting(ReplicaSignature::replicaIndex)
           .containsExactly(2, 3, 4, 5, 6);

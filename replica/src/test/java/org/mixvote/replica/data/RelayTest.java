@@ -251,8 +251,12 @@ class RelayTest {
             return OUTPUT.readChunk(chunkIndex);
           }
         };
-    StoredBlob stored = mixers.getFirst().uploadBlob(countingBlob, cluster.connectAsMixer()).join();
-    stored.verify(ELECTION.getManifest().getLogIdentity());
+    StoredBlob stored =
+        mixers
+            .getFirst()
+            .uploadBlob(ELECTION.getFirstEntryHash(), countingBlob, cluster.connectAsMixer())
+            .join();
+    stored.verify(ELECTION.getManifest().getLogIdentity(), ELECTION.getFirstEntryHash());
     for (ReplicaSignature acknowledgement : stored.acknowledgements()) {
       BlobStore store =
           BlobStore.open(directory.resolve("replica-" + acknowledgement.replicaIndex()));

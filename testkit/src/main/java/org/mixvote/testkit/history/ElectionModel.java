@@ -116,10 +116,13 @@ final class ElectionModel {
   private boolean isSignedByAuthor(Entry entry) {
     Fields fields = new Fields(entry.bytes());
     byte[] content = fields.readBytes(entry.bytes().length - Ed25519.SIGNATURE_SIZE);
-    return archive.isSignedBy(
-        entry.getAuthor(),
-        Bytes.concatenate(Bytes.encodeLabel("trustee-entry"), archive.electionId, content),
-        fields.readBytes(Ed25519.SIGNATURE_SIZE));
+    String firstEntryId =
+        new Fields(entry.bytes()).skipBytes(entry.bytes().length - Entry.TRAILER_SIZE).readHash();
+    return firstEntryId.equals(archive.entries.getFirst().computeId())
+        && archive.isSignedBy(
+            entry.getAuthor(),
+            Bytes.concatenate(Bytes.encodeLabel("trustee-entry"), archive.electionId, content),
+            fields.readBytes(Ed25519.SIGNATURE_SIZE));
   }
 
   private void applyTick(Entry tick) {

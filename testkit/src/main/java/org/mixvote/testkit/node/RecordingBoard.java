@@ -6,6 +6,7 @@ import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import org.mixvote.common.Hash;
 import org.mixvote.election.entry.TrusteeEntry;
 import org.mixvote.election.entry.TrusteeMessage;
 import org.mixvote.tlog.blob.Blob;
@@ -60,7 +61,10 @@ final class RecordingBoard extends ForwardingBoard {
 
   /** Records and returns the signed entry. Signing is deterministic, so it equals the one sent. */
   byte[] recordEntry(TrusteeMessage message) {
-    byte[] entry = TrusteeEntry.sign(context.getManifest(), context.getKey(), message).toEntry();
+    Hash firstEntryHash = context.getSnapshot().getFirstEntryHash();
+    byte[] entry =
+        TrusteeEntry.sign(context.getManifest(), firstEntryHash, context.getKey(), message)
+            .toEntry();
     Map<String, Object> fields = createFields("entry");
     fields.put("type", message.getClass().getSimpleName());
     fields.put("entry", Base64.getEncoder().encodeToString(entry));

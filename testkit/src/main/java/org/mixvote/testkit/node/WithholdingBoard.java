@@ -40,6 +40,7 @@ final class WithholdingBoard extends ForwardingBoard {
                     index ->
                         StoredBlob.acknowledge(
                             identity.logId(),
+                            context.getSnapshot().getFirstEntryHash(),
                             blob.getReference(),
                             index,
                             context.getKey().getSigningKey()))

@@ -20,7 +20,6 @@ import java.util.List;
 import java.util.Locale;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
-import org.bouncycastle.math.ec.rfc8032.Ed25519;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -215,7 +214,7 @@ class HistoryCheckerTest {
   }
 
   private static void flipLastBitOfBody(Entry entry) {
-    entry.bytes()[entry.bytes().length - Ed25519.SIGNATURE_SIZE - 1] ^= 1;
+    entry.bytes()[entry.bytes().length - Entry.TRAILER_SIZE - 1] ^= 1;
   }
 
   private void flipBit(int entryType, int offset) throws IOException {

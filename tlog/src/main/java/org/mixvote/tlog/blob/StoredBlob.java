@@ -8,7 +8,11 @@ import org.mixvote.tlog.LogIdentity;
 import org.mixvote.tlog.ReplicaSignature;
 import org.mixvote.tlog.key.SigningKey;
 
-/** A blob reference with replicas' signed statements that they have stored the blob durably. */
+/**
+ * A blob reference with replicas' signed statements that they have stored the blob durably. They
+ * bind {@code firstEntryHash}, the leaf hash of the log's entry 0, because a board that starts
+ * again under the same log id no longer has the blob.
+ */
 public record StoredBlob(BlobReference reference, List<ReplicaSignature> acknowledgements) {
   public StoredBlob {
     acknowledgements = ReplicaSignature.sort(acknowledgements);
@@ -16,13 +20,15 @@ public record StoredBlob(BlobReference reference, List<ReplicaSignature> acknowl
 
   /** Signs an acknowledgement. The caller must have checked and fsynced every chunk. */
   public static ReplicaSignature acknowledge(
-      Hash logId, BlobReference reference, int replicaIndex, SigningKey key) {
-    return new ReplicaSignature(replicaIndex, key.sign(buildMessage(logId, reference)));
+      Hash logId, Hash firstEntryHash, BlobReference reference, int replicaIndex, SigningKey key) {
+    return new ReplicaSignature(
+        replicaIndex, key.sign(buildMessage(logId, firstEntryHash, reference)));
   }
 
   /** Returns the message that an acknowledgement signs. */
-  public static byte[] buildMessage(Hash logId, BlobReference reference) {
-    ByteWriter writer = ByteWriter.withLabel("mixvote/v1/blob-stored").writeHash(logId);
+  public static byte[] buildMessage(Hash logId, Hash firstEntryHash, BlobReference reference) {
+    ByteWriter writer =
+        ByteWriter.withLabel("mixvote/v1/blob-stored").writeHash(logId).writeHash(firstEntryHash);
     reference.encode(writer);
     return writer.toBytes();
   }
@@ -31,9 +37,11 @@ public record StoredBlob(BlobReference reference, List<ReplicaSignature> acknowl
     return new StoredBlob(BlobReference.decode(reader), ReplicaSignature.decodeList(reader));
   }
 
-  public void verify(LogIdentity identity) {
+  public void verify(LogIdentity identity, Hash firstEntryHash) {
     identity.verifyQuorum(
-        "blob.acknowledgements", buildMessage(identity.logId(), reference), acknowledgements);
+        "blob.acknowledgements",
+        buildMessage(identity.logId(), firstEntryHash, reference),
+        acknowledgements);
   }
 
   public void encode(ByteWriter writer) {

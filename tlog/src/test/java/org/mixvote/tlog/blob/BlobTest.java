@@ -51,22 +51,31 @@ class BlobTest {
   @Test
   void acknowledgementsBindTheLogAndTheDimensions() {
     BlobReference reference = MemoryBlob.of(33, new byte[66]).getReference();
+    Hash firstEntryHash = Hash.compute(new byte[1]);
     List<ReplicaSignature> signatures =
         IntStream.range(0, 5)
             .mapToObj(
                 index ->
-                    StoredBlob.acknowledge(IDENTITY.logId(), reference, index, KEYS.get(index)))
+                    StoredBlob.acknowledge(
+                        IDENTITY.logId(), firstEntryHash, reference, index, KEYS.get(index)))
             .toList();
-    new StoredBlob(reference, signatures).verify(IDENTITY);
+    new StoredBlob(reference, signatures).verify(IDENTITY, firstEntryHash);
     String invalid = "blob.acknowledgements: invalid signature of replica 0";
-    assertThatThrownBy(() -> new StoredBlob(reference, signatures).verify(OTHER_IDENTITY))
+    Hash otherEntryHash = Hash.compute(new byte[2]);
+    assertThatThrownBy(() -> new StoredBlob(reference, signatures).verify(IDENTITY, otherEntryHash))
+        .hasMessage(invalid);
+    assertThatThrownBy(
+            () -> new StoredBlob(reference, signatures).verify(OTHER_IDENTITY, firstEntryHash))
         .hasMessage(invalid);
     assertThatThrownBy(
             () ->
                 new StoredBlob(new BlobReference(reference.id(), 66, 1), signatures)
-                    .verify(IDENTITY))
+                    .verify(IDENTITY, firstEntryHash))
         .hasMessage(invalid);
-    assertThatThrownBy(() -> new StoredBlob(reference, signatures.subList(0, 4)).verify(IDENTITY))
+    assertThatThrownBy(
+            () ->
+                new StoredBlob(reference, signatures.subList(0, 4))
+                    .verify(IDENTITY, firstEntryHash))
         .hasMessageContaining("expected at least 5");
   }
 }

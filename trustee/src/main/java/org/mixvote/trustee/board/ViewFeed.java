@@ -2,6 +2,7 @@ package org.mixvote.trustee.board;
 
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
+import org.mixvote.common.Hash;
 
 /** Hands the newest view to any number of threads. A slow reader skips views; none are queued. */
 public final class ViewFeed {
@@ -17,6 +18,11 @@ public final class ViewFeed {
 
   public synchronized Optional<BoardView> findNewestView() {
     return Optional.ofNullable(newestView);
+  }
+
+  /** Returns the leaf hash of the log's entry 0. Requires a published view. */
+  public Hash getFirstEntryHash() {
+    return findNewestView().orElseThrow().snapshot().getFirstEntryHash();
   }
 
   /** Blocks until the newest view has more than {@code knownLogSize} entries, and returns it. */

@@ -66,17 +66,18 @@ final class RemoteBoard implements TrusteeBoard, AutoCloseable {
   @Override
   public CompletableFuture<?> submitMessage(TrusteeMessage message) {
     return connection.submitEntry(
-        TrusteeEntry.sign(manifest, key, message).toEntry(), submissionTimeout);
+        TrusteeEntry.sign(manifest, views.getFirstEntryHash(), key, message).toEntry(),
+        submissionTimeout);
   }
 
   @Override
   public CompletableFuture<StoredBlob> uploadBlob(Blob blob) {
-    return relay.uploadBlob(blob, connection);
+    return relay.uploadBlob(views.getFirstEntryHash(), blob, connection);
   }
 
   @Override
   public CompletableFuture<?> sendBlob(int replicaIndex, Blob blob) {
-    return connection.sendBlob(replicaIndex, blob);
+    return connection.sendBlob(views.getFirstEntryHash(), replicaIndex, blob);
   }
 
   @Override

@@ -22,6 +22,9 @@ public record Entry(int index, byte[] bytes) {
   public static final int AGGREGATE_SHARE = 0x2a;
   public static final int ACCUSATION = 0x2b;
 
+  /** What follows the body of a trustee's entry: the first entry's hash and the signature. */
+  public static final int TRAILER_SIZE = 32 + 64;
+
   public static Entry fromEvent(JsonNode event) {
     return new Entry(-1, Base64.getDecoder().decode(event.required("entry").asText()));
   }

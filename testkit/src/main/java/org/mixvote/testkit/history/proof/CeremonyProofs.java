@@ -4,7 +4,6 @@ import com.fasterxml.jackson.databind.JsonNode;
 import java.math.BigInteger;
 import java.util.List;
 import org.bouncycastle.math.ec.ECPoint;
-import org.bouncycastle.math.ec.rfc8032.Ed25519;
 import org.mixvote.testkit.history.format.Archive;
 import org.mixvote.testkit.history.format.Bytes;
 import org.mixvote.testkit.history.format.Entry;
@@ -89,7 +88,7 @@ public record CeremonyProofs(Archive archive, List<Entry> dealEntries) {
   private static byte[] readStatement(Entry deal) {
     Fields body = deal.openBody();
     return body.readBytes(
-        body.countRemainingBytes() - 2 * SigmaProofs.SCHNORR_SIZE - Ed25519.SIGNATURE_SIZE);
+        body.countRemainingBytes() - 2 * SigmaProofs.SCHNORR_SIZE - Entry.TRAILER_SIZE);
   }
 
   private byte[] computeHash(String purpose, Trustee dealer, byte[]... parts) {
