@@ -6,7 +6,6 @@ import java.time.ZonedDateTime;
 import java.time.format.DateTimeFormatter;
 import java.util.List;
 import java.util.Locale;
-import java.util.Optional;
 import java.util.ResourceBundle;
 import java.util.stream.Stream;
 import org.mixvote.election.manifest.LocalizedText;
@@ -20,7 +19,7 @@ public enum Language {
   /** Returns the languages in which {@code title} is written, or English if it has none of them. */
   public static List<Language> listOffered(LocalizedText title) {
     List<Language> offered =
-        Stream.of(values()).filter(language -> language.findTag(title).isPresent()).toList();
+        Stream.of(values()).filter(language -> language.hasTranslation(title)).toList();
     return offered.isEmpty() ? List.of(EN) : offered;
   }
 
@@ -32,7 +31,7 @@ public enum Language {
    * Returns the translation in this language or a regional form of it, else the text's fallback.
    */
   public String selectTranslation(LocalizedText text) {
-    return text.getText(findTag(text).orElse(getTag()));
+    return text.getText(getTag());
   }
 
   /** Returns the plain text of a message in {@code messages_TAG.properties}. */
@@ -60,9 +59,8 @@ public enum Language {
     return Locale.of(getTag());
   }
 
-  private Optional<String> findTag(LocalizedText text) {
+  private boolean hasTranslation(LocalizedText text) {
     return text.translations().keySet().stream()
-        .filter(tag -> Locale.forLanguageTag(tag).getLanguage().equals(getTag()))
-        .findFirst();
+        .anyMatch(tag -> Locale.forLanguageTag(tag).getLanguage().equals(getTag()));
   }
 }

@@ -9,7 +9,7 @@ import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.Callable;
-import java.util.stream.Stream;
+import org.mixvote.cli.ElectionIdOption;
 import org.mixvote.cli.ExitStatus;
 import org.mixvote.cli.OutputOptions;
 import org.mixvote.cli.UsageException;
@@ -17,7 +17,7 @@ import org.mixvote.client.audit.Audit;
 import org.mixvote.client.audit.AuditReport;
 import org.mixvote.client.audit.AuditedElection;
 import org.mixvote.client.board.BoardSource;
-import org.mixvote.common.Hash;
+import org.mixvote.common.Directories;
 import org.mixvote.common.VerificationException;
 import org.mixvote.crypto.shuffle.VerificatumWriter;
 import org.mixvote.crypto.verificatum.ProtocolParameters;
@@ -36,12 +36,7 @@ final class ExportVerificatumCommand implements Callable<Integer> {
   @Parameters(paramLabel = "ARCHIVE_DIRECTORY", description = "The archive of a finished election.")
   Path archiveDirectory;
 
-  @Option(
-      names = "--election-id",
-      required = true,
-      paramLabel = "HEX",
-      description = "The election id, from a source that you trust.")
-  Hash electionId;
+  @Mixin ElectionIdOption pinned;
 
   @Option(
       names = "--output-directory",
@@ -57,7 +52,7 @@ final class ExportVerificatumCommand implements Callable<Integer> {
     requireEmptyOutputDirectory();
     try (BoardSource source = BoardSource.openDirectory(archiveDirectory)) {
       output.printProgress("Auditing " + archiveDirectory);
-      AuditReport report = Audit.auditBoard(source, electionId, (_, _, _) -> {});
+      AuditReport report = Audit.auditBoard(source, pinned.getElectionId(), (_, _, _) -> {});
       Optional<String> failure = report.getFailure();
       if (failure.isPresent()) {
         throw new VerificationException("export.audit", failure.get());
@@ -83,7 +78,7 @@ final class ExportVerificatumCommand implements Callable<Integer> {
       output.printProgress("Writing " + directory);
       VerificatumWriter.writeDirectory(
           directory,
-          ProtocolParameters.fromElectionId(electionId),
+          ProtocolParameters.fromElectionId(pinned.getElectionId()),
           verifier.openShuffle(election.state().getSnapshot(), author));
       directories.add(directory.toString());
     }
@@ -92,12 +87,9 @@ final class ExportVerificatumCommand implements Callable<Integer> {
 
   /** Leftover files could make vmnv check other lists than the exported ones. */
   private void requireEmptyOutputDirectory() throws IOException {
-    if (Files.exists(outputDirectory)) {
-      try (Stream<Path> children = Files.list(outputDirectory)) {
-        if (children.findAny().isPresent()) {
-          throw new UsageException("--output-directory " + outputDirectory + " is not empty");
-        }
-      }
+    if (Files.exists(outputDirectory) && !Directories.isEmptyDirectory(outputDirectory)) {
+      throw new UsageException(
+          "--output-directory " + outputDirectory + " is a file or is not empty");
     }
   }
 }

@@ -7,10 +7,12 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.Function;
+import java.util.stream.IntStream;
 import org.mixvote.administration.input.CsvTable;
 import org.mixvote.administration.input.TextFiles;
 import org.mixvote.cli.UsageException;
 import org.mixvote.common.MalformedDataException;
+import org.mixvote.crypto.ballot.AnswerCodec;
 import org.mixvote.crypto.credential.VoterCode;
 import org.mixvote.election.manifest.Choice;
 import org.mixvote.election.manifest.Manifest;
@@ -125,20 +127,34 @@ final class VoterInput {
   /** Does not quote {@code text} in its error: a misplaced line could be a code. */
   static int parseAnswer(Question question, String text) {
     List<String> choiceIds = question.choices().stream().map(Choice::id).toList();
-    int choiceIndex = findIndex(choiceIds, text);
-    if (choiceIndex >= 0 || findIndex(BLANK_ANSWERS, text) >= 0) {
-      return choiceIndex + 1;
+    if (choiceIds.contains(text.strip())) {
+      return choiceIds.indexOf(text.strip()) + 1;
     }
-    List<Choice> matches =
-        question.choices().stream().filter(choice -> hasText(choice, text)).toList();
-    if (matches.size() != 1) {
-      throw new MalformedDataException("expected one of " + choiceIds + ", or - for blank");
+    List<Integer> answers =
+        new ArrayList<>(findAnswers(question, text, choice -> List.of(choice.id())));
+    if (answers.isEmpty()) {
+      answers.addAll(
+          findAnswers(
+              question, text, choice -> List.copyOf(choice.text().translations().values())));
+      if (findIndex(BLANK_ANSWERS, text) >= 0) {
+        answers.add(AnswerCodec.BLANK);
+      }
     }
-    return question.choices().indexOf(matches.getFirst()) + 1;
+    if (answers.size() != 1) {
+      throw new MalformedDataException(
+          "%sexpected one of %s, or - for blank"
+              .formatted(answers.isEmpty() ? "" : "the answer is ambiguous: ", choiceIds));
+    }
+    return answers.getFirst();
   }
 
-  private static boolean hasText(Choice choice, String text) {
-    return findIndex(List.copyOf(choice.text().translations().values()), text) >= 0;
+  /** Returns the answer of each choice that has {@code text} among its {@code names}. */
+  private static List<Integer> findAnswers(
+      Question question, String text, Function<Choice, List<String>> names) {
+    return IntStream.rangeClosed(1, question.choices().size())
+        .filter(answer -> findIndex(names.apply(question.choices().get(answer - 1)), text) >= 0)
+        .boxed()
+        .toList();
   }
 
   private static int findIndex(List<String> ids, String text) {

@@ -40,6 +40,27 @@ class VoterInputTest {
   }
 
   @Test
+  void refusesATextThatAlsoMeansBlank() {
+    Question question =
+        new Question(
+            "mayor", QUESTION.text(), List.of(new Choice("first", createText("Blank", "Blank"))));
+
+    assertThatThrownBy(() -> VoterInput.parseAnswer(question, "Blank"))
+        .hasMessageContaining("the answer is ambiguous");
+    assertThat(VoterInput.parseAnswer(question, "first")).isEqualTo(1);
+    assertThat(VoterInput.parseAnswer(question, "-")).isZero();
+  }
+
+  @Test
+  void requiresTheExactCaseOfIdsThatDifferOnlyInCase() {
+    Question question = Question.of("name", List.of("McKay", "Mckay"));
+
+    assertThatThrownBy(() -> VoterInput.parseAnswer(question, "mckay"))
+        .hasMessageContaining("the answer is ambiguous");
+    assertThat(VoterInput.parseAnswer(question, "Mckay")).isEqualTo(2);
+  }
+
+  @Test
   void castsOnlyTheAnswersThatAPersonConfirmed() throws IOException {
     var input = new ScriptedInput(true, "a", "yes", "change", "c", "b", "Cast");
 

@@ -6,12 +6,12 @@ import static org.mixvote.election.json.Constraints.requireText;
 import com.fasterxml.jackson.annotation.JsonCreator;
 import com.fasterxml.jackson.annotation.JsonValue;
 import java.util.Collections;
-import java.util.Locale;
 import java.util.Map;
+import java.util.Optional;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.function.Predicate;
 import java.util.regex.Pattern;
-import java.util.stream.Stream;
 import org.mixvote.common.MalformedDataException;
 
 /** Plain text by language tag. It is never markup. */
@@ -45,12 +45,23 @@ public record LocalizedText(@JsonValue SortedMap<String, String> translations) {
     return of(Map.of(ENGLISH, text));
   }
 
-  /** Returns the text for {@code languageTag}, its base language, English or the first language. */
+  /**
+   * Returns the text for {@code languageTag} in any letter case. Without one, it falls back to any
+   * form of that language, then to any form of English, then to the first language.
+   */
   public String getText(String languageTag) {
-    String language = Locale.forLanguageTag(languageTag).getLanguage();
-    return Stream.of(languageTag, language, ENGLISH, translations.firstKey())
-        .flatMap(tag -> Stream.ofNullable(translations.get(tag)))
-        .findFirst()
-        .orElseThrow();
+    String requestedTag = languageTag.replace('_', '-');
+    return findText(requestedTag::equalsIgnoreCase)
+        .or(() -> findText(tag -> getLanguage(tag).equalsIgnoreCase(getLanguage(requestedTag))))
+        .or(() -> findText(tag -> getLanguage(tag).equals(ENGLISH)))
+        .orElseGet(() -> translations.sequencedValues().getFirst());
+  }
+
+  private Optional<String> findText(Predicate<String> matchesTag) {
+    return translations.keySet().stream().filter(matchesTag).findFirst().map(translations::get);
+  }
+
+  private static String getLanguage(String languageTag) {
+    return languageTag.split("-", 2)[0];
   }
 }

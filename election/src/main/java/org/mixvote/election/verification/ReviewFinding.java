@@ -1,6 +1,5 @@
 package org.mixvote.election.verification;
 
-import java.util.Locale;
 import java.util.Optional;
 import java.util.stream.Stream;
 import org.mixvote.common.VerificationException;
@@ -33,10 +32,7 @@ record ReviewFinding(Review<?> review, Optional<VerificationException> defect) {
   private String describeError() {
     String subject =
         "the %s of %s at log entry %s"
-            .formatted(
-                review.subject().name().toLowerCase(Locale.ROOT),
-                review.getAuthor(),
-                review.entry().logIndex());
+            .formatted(review.subject(), review.getAuthor(), review.entry().logIndex());
     return defect
         .map(finding -> "accepted " + subject + ", which fails " + finding.getMessage())
         .orElse("rejected " + subject + ", which is valid");

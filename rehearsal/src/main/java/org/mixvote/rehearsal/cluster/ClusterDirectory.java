@@ -4,7 +4,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.function.Function;
-import java.util.stream.Stream;
+import org.mixvote.common.Directories;
 import org.mixvote.election.participant.AddressBook;
 import org.mixvote.election.participant.TrusteeId;
 import org.mixvote.rehearsal.setup.RehearsalElection;
@@ -14,10 +14,8 @@ public record ClusterDirectory(Path root) {
   /** Creates {@code root} if needed. It must be empty, so that nothing is overwritten. */
   public static ClusterDirectory create(Path root) throws IOException {
     Files.createDirectories(root);
-    try (Stream<Path> entries = Files.list(root)) {
-      if (entries.findAny().isPresent()) {
-        throw new IOException("the data directory " + root + " is not empty; name a new one");
-      }
+    if (!Directories.isEmptyDirectory(root)) {
+      throw new IOException("the data directory " + root + " is not empty; name a new one");
     }
     return new ClusterDirectory(root.toAbsolutePath());
   }
