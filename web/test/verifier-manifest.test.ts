@@ -32,6 +32,12 @@ for (const [description, original, replacement, expectedError] of [
   ["a repeated signing key", mixers[0]!.signing_key, replicas[0]!.signing_key, /occurs twice/],
   ["a signing key of small order", mixers[0]!.signing_key, "00".repeat(32), /signing_key/],
   ["the identity as a key", mixers[0]!.encryption_key, "00".repeat(33), /encryption_key/],
+  [
+    "a minimum above every roll",
+    /"minimum_ballot_count":\d+/,
+    '"minimum_ballot_count":20000001',
+    /minimum_ballot_count/,
+  ],
   ["another roll", roll.hash, "00".repeat(32), /manifest\.roll_signature/],
   ["a missing roll signature", `,"${roll.signatures[1]}"`, "", /1 signatures, expected 2/],
 ] as const) {

@@ -73,6 +73,7 @@ const OFFSET_TIME = v.pipe(
 );
 const TIMEOUT = defineInteger(1, 7 * DAY_MS);
 const COUNT = defineInteger(1);
+const VOTER_COUNT = defineInteger(1, 20_000_000);
 
 function defineIdentities(role: string, maximumLength: number) {
   const identity = v.object({
@@ -112,7 +113,7 @@ const MANIFEST = v.object({
   closing_time: OFFSET_TIME,
   revoting_allowed: v.boolean(),
   revote_interval_ms: defineInteger(0, DAY_MS),
-  minimum_ballot_count: COUNT,
+  minimum_ballot_count: VOTER_COUNT,
   timeouts: v.object({
     round_timeout_ms: TIMEOUT,
     censorship_timeout_ms: TIMEOUT,
@@ -131,7 +132,7 @@ const MANIFEST = v.object({
   mixer_committee: defineCommittee("mixer"),
   roll: v.object({
     hash: defineHex(32),
-    size: defineInteger(1, 20_000_000),
+    size: VOTER_COUNT,
     signatures: defineList(defineHex(64), 8),
   }),
 });

@@ -58,7 +58,10 @@ public record LocalizedText(@JsonValue SortedMap<String, String> translations) {
   }
 
   private Optional<String> findText(Predicate<String> matchesTag) {
-    return translations.keySet().stream().filter(matchesTag).findFirst().map(translations::get);
+    return translations.entrySet().stream()
+        .filter(entry -> matchesTag.test(entry.getKey()))
+        .map(Map.Entry::getValue)
+        .findFirst();
   }
 
   private static String getLanguage(String languageTag) {

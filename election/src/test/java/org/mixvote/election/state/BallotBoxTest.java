@@ -51,20 +51,17 @@ class BallotBoxTest {
     BallotEntry first = driver.castBallot(0, 0);
     BallotEntry revote = driver.castBallot(2, 2);
     driver.closePolls();
-    ByteWriter ciphertexts = new ByteWriter();
     ByteWriter firstPoints = new ByteWriter();
     ByteWriter secondPoints = new ByteWriter();
     for (BallotEntry entry : List.of(first, revote, last)) {
       byte[] bytes = entry.ballot().getCiphertextBytes();
-      ciphertexts.writeBytes(bytes);
       firstPoints.writeBytes(Arrays.copyOf(bytes, 33));
       secondPoints.writeBytes(Arrays.copyOfRange(bytes, 33, 66));
     }
     byte[] records = firstPoints.writeBytes(secondPoints.toBytes()).toBytes();
     CascadeInput input = driver.getCascade().getInput();
     assertThat(driver.getSnapshot().turnout()).isEqualTo(new Turnout(3, 4));
-    assertThat(input.readCiphertexts(0, 3)).isEqualTo(ciphertexts.toBytes());
-    assertThat(input.readCiphertexts(1, 1)).isEqualTo(revote.ballot().getCiphertextBytes());
+    assertThat(input.readRecords(0, 6)).isEqualTo(records);
     assertThat(input.readRecords(2, 2)).isEqualTo(Arrays.copyOfRange(records, 66, 132));
     assertThat(input.getHash()).isEqualTo(MemoryBlob.of(33, records).getReference().id());
   }

@@ -47,17 +47,6 @@ public final class CascadeInput implements RecordSource {
     return hash;
   }
 
-  /** Returns {@code count} ciphertexts of 66 bytes each. */
-  public byte[] readCiphertexts(int firstIndex, int count) {
-    Objects.checkFromIndexSize(firstIndex, count, getBallotCount());
-    byte[] bytes = new byte[2 * count * Point.BYTE_COUNT];
-    for (int index = 0; index < 2 * count; index++) {
-      credentials.copyPoint(
-          rollIndexes[firstIndex + index / 2], index % 2, bytes, index * Point.BYTE_COUNT);
-    }
-    return bytes;
-  }
-
   @Override
   public int getRecordSize() {
     return RecordLayout.CIPHERTEXT_LIST.getRecordSize();

@@ -5,7 +5,7 @@ import java.util.Optional;
 /** The mutable state of every credential, by roll index. */
 public interface CredentialTable {
   /** A credential's key after {@code reissueCount} reissues. */
-  @SuppressWarnings("ArrayRecordComponent") // Package-private; never compared or modified.
+  @SuppressWarnings("ArrayRecordComponent") // Never compared or modified.
   record KeyRow(byte[] keyBytes, int reissueCount) {}
 
   /**
@@ -13,7 +13,7 @@ public interface CredentialTable {
    *
    * @param refillTimeMs the board time from which the credential has its full burst of revotes
    */
-  @SuppressWarnings("ArrayRecordComponent") // Package-private; never compared or modified.
+  @SuppressWarnings("ArrayRecordComponent") // Never compared or modified.
   record BallotRow(LoggedBallot ballot, byte[] ciphertextBytes, long refillTimeMs) {}
 
   KeyRow getKey(int rollIndex);

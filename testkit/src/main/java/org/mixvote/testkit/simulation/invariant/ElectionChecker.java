@@ -89,7 +89,11 @@ public final class ElectionChecker {
 
   private static List<Hash> hashCiphertexts(CascadeInput input) {
     return IntStream.range(0, input.getBallotCount())
-        .mapToObj(index -> Hash.compute(input.readCiphertexts(index, 1)))
+        .mapToObj(
+            index ->
+                Hash.compute(
+                    input.readRecords(index, 1),
+                    input.readRecords(input.getBallotCount() + index, 1)))
         .sorted()
         .toList();
   }
