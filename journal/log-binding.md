@@ -46,4 +46,5 @@ closed, a replayed Ready can exclude a mixer, and a mixer that lost its disk can
 Without any Byzantine replica, the two boards' checkpoints are still evidence of a fork.
 
 All replicas declaring that they have never voted is more than f faults, and no rule inside the log can repair that. A trustee
-that kept its data directory stops on the conflicting checkpoint. The runbook still demands a new manifest.
+that kept its data directory stops on the conflicting checkpoint. The runbook still demands a new manifest, and
+`replica init` refuses a new board after the closing time, before which the first board of a binding election cannot have closed.

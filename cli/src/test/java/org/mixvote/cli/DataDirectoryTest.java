@@ -6,6 +6,7 @@ import static org.mixvote.cli.CommandResult.runCommand;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.OffsetDateTime;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -15,6 +16,7 @@ import org.mixvote.board.environment.DiskStatus;
 import org.mixvote.board.storage.RocksBoardStore;
 import org.mixvote.board.storage.StoreOwner;
 import org.mixvote.common.Hash;
+import org.mixvote.election.participant.AddressBook;
 import org.mixvote.election.participant.TrusteeId;
 import org.mixvote.election.testing.TestElection;
 import org.mixvote.rehearsal.cluster.LoopbackPorts;
@@ -161,6 +163,30 @@ class DataDirectoryTest {
         RocksBoardStore.open(Replica.getBoardDirectory(dataDirectory), owner)) {
       return store.readDiskStatus();
     }
+  }
+
+  @Test
+  void initStartsNoNewBoardAfterTheClosingTime() throws IOException {
+    OffsetDateTime closingTime = OffsetDateTime.parse("2020-06-02T20:00:00Z");
+    AddressBook addresses = AddressBook.read(files.getAddressesFile());
+    files =
+        new OperatorFiles(
+            Files.createDirectory(directory.resolve("closed")),
+            new TestElection(
+                4,
+                1,
+                10,
+                builder ->
+                    builder
+                        .setOpeningTime(closingTime.minusHours(14))
+                        .setClosingTime(closingTime)));
+    files.writeFiles(addresses);
+
+    files
+        .initializeNode(REPLICA, data, "")
+        .assertFailure(1, "the closing time 2020-06-02T20:00Z has passed");
+    assertThat(data).doesNotExist();
+    files.initializeNode(REPLICA, data, " --replacement-disk").assertSuccess();
   }
 
   @Test

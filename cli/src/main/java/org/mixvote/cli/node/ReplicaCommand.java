@@ -2,7 +2,9 @@ package org.mixvote.cli.node;
 
 import java.io.IOException;
 import java.nio.file.Files;
+import java.nio.file.Path;
 import java.time.Clock;
+import java.time.Instant;
 import java.util.concurrent.Callable;
 import org.mixvote.board.storage.BoardSnapshots;
 import org.mixvote.cli.ExitStatus;
@@ -53,11 +55,8 @@ public final class ReplicaCommand {
     public Integer call() throws IOException {
       NodeSettings settings = options.node.createSettings(options.collectFiles());
       Manifest manifest = settings.readManifest();
-      if (!isReplacementDisk
-          && BoardSnapshots.hasDatabase(Replica.getBoardDirectory(settings.dataDirectory()))) {
-        throw new IOException(
-            settings.dataDirectory()
-                + " already holds a board; --replacement-disk pins the files again and keeps it");
+      if (!isReplacementDisk) {
+        requireNewBoard(settings.dataDirectory(), manifest);
       }
       KeyFile key = settings.readKey(Role.REPLICA);
       TrusteeId self = settings.pinElection(manifest, key);
@@ -66,6 +65,21 @@ public final class ReplicaCommand {
       }
       options.node.printPinnedElection(output, manifest, self);
       return ExitStatus.SUCCESS;
+    }
+
+    private static void requireNewBoard(Path dataDirectory, Manifest manifest) throws IOException {
+      if (BoardSnapshots.hasDatabase(Replica.getBoardDirectory(dataDirectory))) {
+        throw new IOException(
+            dataDirectory
+                + " already holds a board; --replacement-disk pins the files again and keeps it");
+      }
+      // A fork of a board that has shuffled would make trustees reuse their secrets.
+      if (!Instant.now().isBefore(manifest.getClosingTime().toInstant())) {
+        throw new IOException(
+            "the closing time "
+                + manifest.getClosingTime()
+                + " has passed: give --replacement-disk to join the existing board, or use a new manifest");
+      }
     }
   }
 
