@@ -98,19 +98,40 @@ above. After the last change to the servers, at `0afd7f3`, all 47 scenarios pass
 seeds 0 to 100,799. None of them relayed a reply, so `cheat-in-relayed-shuffle` was added. It passed its first run on
 that commit; every trustee ran `sum_reply` and found the false proof.
 
+## Closing the gaps
+
+A model that wrote none of the servers compared the promises with the 48 scenarios again. It added five, all with 7 replicas. Their
+expectations were written before their first runs, which all passed with no violation.
+
+| Scenario | Servers' commit | Cores | Duration | Observed |
+| --- | --- | --- | --- | --- |
+| `forty-mixers-faulty-relays` | `a00193d` | 32 | 473 s | 92,000 ballots; 41 of 43 shuffles accepted and no lease expired. Casting had a p99 of 1.2 s across four faults of replicas |
+| `sustained-overload` | `8548325` | 8 | 407 s | 61,997 answers `overloaded` in 47 distinct seconds; all 210,062 timely casts saved |
+| `revote-rate-limit` | `8548325` | 8 | 106 s | 347 answers `rate_limited`. The 60th revote was saved after 80.4 s; the rule gives 80 s |
+| `revoting-off` | `8548325` | 8 | 112 s | 967 final refusals `already_voted`. No scenario had turned revoting off |
+| `partition-at-peak-load` | `8548325` | 8 | 211 s | New receipts 0.8 s after the partition healed |
+
+| Earlier belief | Finding |
+| --- | --- |
+| Relaying among 47 trustees starts at 175,000 ballots | At 90,113: a chunk holds a power of two of points, so 8,192 ballots |
+| The checker's arithmetic is too slow above 500,000 ballot-shuffles | The whole check of 3,956,000 and a second audit took 110 s on 32 cores with a heap of 12 GiB; 600,000 in three shuffles took 153 s on 8. An option to lift the limit would have left a run that passes unchecked, so the limit is gone, and the heap bounds the parallelism |
+| The longest gap between receipts measures an outage | It gave 9.7 s for a partition of 15 s, because receipts for ballots logged earlier kept arriving. Only a higher log index now ends a gap, which gives 15.7 s for that record |
+
+The flood cost throughput. Voters got about 1,100 receipts a second while it lasted, with a replica restarting and the sender on the same 8
+cores, and over 6,000 afterwards. The run does not separate those causes.
+
 ## Open
 
 - A mixer must stay up until the result, because its aggregate shares follow its decryption share.
 - A shard that no honest replica receives cannot be named ([decryption](decryption.md)). The tally is right.
 - A fork whose signers stay silent looks like an outage to a voter.
-- The checker omits the shuffle and decryption proofs above 500,000 ballot-shuffles.
-- Sustained overload runs in `BallotVerificationQueueTest` and `CastingBenchmark`, but in no scenario with the history checker.
-- No scenario has faulty relays or false seeds among 40 mixers: with 47 trustees, relaying starts at about 175,000 ballots.
+- No scenario relays a reply among 40 mixers, which takes over 360,448 ballots and about 90 GB for all nodes. So `sum_reply` and
+  deferred verification meet a cheater only among 9 trustees.
 - The power loss of all replicas found no unsynced page to drop, and the corrupted disk failed before its write-ahead log
   was read. `WriteAheadLogTest` covers the loss of synced records.
 - After that power loss, receipts resumed 19 s after the restart, with 17 JVMs starting on 8 shared cores. The goal is 10 s
-  from the quorum's return, and the checker has no rule on latency.
+  from the quorum's return, and only `partition-at-peak-load` checks it.
 - The accusations of `forty-mixers-power-loss` preceded the result. Only `DecryptionDutyTest` forces one to follow it.
 - Byzantine replicas forge consensus messages only in the simulator. As processes they stall, and cheat as trustees.
-- The committed scenarios set no revote interval, so only `HistoryCheckerTest` exercises that rule.
+- No committed scenario has a connection that dies silently: that needs two machines ([runs](dead-connections.md)).
 - This check should be repeated after later changes to the servers.

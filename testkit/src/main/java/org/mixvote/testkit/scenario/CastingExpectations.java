@@ -9,11 +9,10 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableMap;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
-import java.util.stream.IntStream;
-import java.util.stream.LongStream;
 import org.mixvote.administration.input.Document;
 import org.mixvote.testkit.history.format.EventFile;
 
@@ -23,7 +22,7 @@ import org.mixvote.testkit.history.format.EventFile;
  *
  * @param refusalSeconds for each error code, the minimum number of distinct seconds in which a
  *     voter got it
- * @param maximumReceiptGapMs if present, the limit on the time between consecutive receipts
+ * @param maximumReceiptGapMs if present, the limit on the wait for a receipt of a higher log index
  */
 record CastingExpectations(
     Map<String, Integer> refusalSeconds, Optional<Integer> maximumReceiptGapMs) {
@@ -72,11 +71,14 @@ record CastingExpectations(
 
   private static final class Responses {
     private final Map<String, Set<Long>> epochSecondsByOutcome = new HashMap<>();
-    private final LongStream.Builder receiptTimesMs = LongStream.builder();
+    private final NavigableMap<Long, Long> firstReceiptTimesByLogIndex = new TreeMap<>();
 
     void addEvent(JsonNode event) {
       if (event.required("event").asText().equals("saved")) {
-        receiptTimesMs.accept(event.required("time_us").asLong() / 1000);
+        firstReceiptTimesByLogIndex.merge(
+            event.required("log_index").asLong(),
+            event.required("time_us").asLong() / 1000,
+            Math::min);
       }
       for (JsonNode request : event.path("requests")) {
         long endTimeMs =
@@ -91,12 +93,17 @@ record CastingExpectations(
       return epochSecondsByOutcome.getOrDefault(outcome, Set.of()).size();
     }
 
+    /** Ignores receipts for earlier log indexes, which replicas can issue without a quorum. */
     long computeLongestReceiptGapMs() {
-      long[] timesMs = receiptTimesMs.build().sorted().toArray();
-      return IntStream.range(1, timesMs.length)
-          .mapToLong(index -> timesMs[index] - timesMs[index - 1])
-          .max()
-          .orElse(0);
+      long longestGapMs = 0;
+      long laterTimeMs = Long.MAX_VALUE;
+      for (long timeMs : firstReceiptTimesByLogIndex.descendingMap().values()) {
+        if (laterTimeMs != Long.MAX_VALUE) {
+          longestGapMs = Math.max(longestGapMs, laterTimeMs - timeMs);
+        }
+        laterTimeMs = Math.min(laterTimeMs, timeMs);
+      }
+      return longestGapMs;
     }
   }
 }

@@ -14,14 +14,16 @@ import org.mixvote.administration.input.Document;
 class CastingExpectationsTest {
   private static final String HISTORY =
       """
-      {"event": "saved", "time_us": 3000000, "requests": [
+      {"event": "saved", "time_us": 3000000, "log_index": 6, "requests": [
         {"epoch_time_ms": 1000, "duration_ms": 10, "outcome": "overloaded"},
         {"epoch_time_ms": 1500, "duration_ms": 10, "outcome": "overloaded"},
         {"epoch_time_ms": 1900, "duration_ms": 200, "outcome": "overloaded"},
         {"epoch_time_ms": 2900, "duration_ms": 100, "outcome": "ok"}]}
-      {"event": "saved", "time_us": 2900000}
+      {"event": "saved", "time_us": 2900000, "log_index": 5}
       {"event": "refused", "time_us": 5000000}
-      {"event": "saved", "time_us": 7000000}
+      {"event": "saved", "time_us": 5000000, "log_index": 4}
+      {"event": "saved", "time_us": 6000000, "log_index": 6}
+      {"event": "saved", "time_us": 7000000, "log_index": 8}
       """;
 
   @TempDir Path directory;
@@ -36,7 +38,7 @@ class CastingExpectationsTest {
   }
 
   @Test
-  void measuresTheGapBetweenReceiptsInTimeOrder() throws IOException {
+  void onlyAReceiptOfAHigherLogIndexEndsAGap() throws IOException {
     assertThat(listFailures("{'maximum_receipt_gap_ms': 4000}")).isEmpty();
     assertThat(listFailures("{'maximum_receipt_gap_ms': 3999}"))
         .containsExactly("no receipt arrived for 4000 ms, expected at most 3999");
