@@ -39,6 +39,22 @@ export function registerVotingTests({ cluster, testInBrowser }: Fixture): void {
     await waitForText(page, "Question 1 of 2");
   });
 
+  testInBrowser("disables text correction, and the language menu's native style", async (page) => {
+    await page.goto(cluster.url);
+    const expectedAttributes = {
+      autocomplete: "off",
+      autocorrect: "off",
+      autocapitalize: "off",
+      spellcheck: "false",
+    };
+    for (const [name, expectedValue] of Object.entries(expectedAttributes))
+      assert.equal(await page.getByLabel("Code 1").getAttribute(name), expectedValue, name);
+    assert.equal(
+      await page.getByRole("combobox").evaluate((menu) => getComputedStyle(menu).appearance),
+      "none",
+    );
+  });
+
   /** Returns the link in one registrar's letter. */
   function buildLetterLink(voter: number, registrarIndex: number): string {
     const codeParameters =

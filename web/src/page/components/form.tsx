@@ -83,7 +83,8 @@ export function Field({ name, label, hint, ...attributes }: FieldProperties) {
         id={name}
         name={name}
         autocomplete="off"
-        autocorrect="off"
+        // Preact would assign lowercase autocorrect to the boolean DOM property, where "off" is true.
+        autoCorrect="off"
         autocapitalize="off"
         spellcheck={false}
         maxLength={4096}
