@@ -111,6 +111,9 @@ expectations were written before their first runs, which all passed with no viol
 | `revoting-off` | `8548325` | 8 | 112 s | 967 final refusals `already_voted`. No scenario had turned revoting off |
 | `partition-at-peak-load` | `8548325` | 8 | 211 s | New receipts 0.8 s after the partition healed |
 
+After entries were bound to the log, `partition-at-peak-load` passed again at `e87bd83`, under the stricter rule below, and
+`forty-mixers-faulty-relays` at `00c4b30`.
+
 | Earlier belief | Finding |
 | --- | --- |
 | Relaying among 47 trustees starts at 175,000 ballots | At 90,113: a chunk holds a power of two of points, so 8,192 ballots |
