@@ -51,6 +51,22 @@ The baseline's `benchmark` did not wait for the vector kernels, and warmed up on
 runs do not separate that from faster arithmetic. The share and the demo's CPU time, precomputation and close-to-tally show
 no gain beyond the baseline's range.
 
+## Alternating runs against `55abf81`
+
+The same procedure, after entries were bound to the log and the batching weights were hashed. All six tallies passed again.
+
+| Figure | `baseline` | `55abf81` |
+| --- | --- | --- |
+| OpenSSL operation, µs | 52.3, 52.5, 52.9 | 52.5, 54.4, 52.5 |
+| Step cost, CPU µs per ballot | 83.8, 66.1, 71.6 | 60.9, 57.5, 55.3 |
+| Decryption share, CPU µs per ballot | 40.2, 31.4, 39.1 | 32.8, 29.7, 31.0 |
+| Demo wall time, s | 76.9, 71.1, 72.1 | 65.9, 65.0, 63.9 |
+| Demo CPU time, s | 1,342, 1,216, 1,252 | 1,237, 1,215, 1,185 |
+| Cast p50, ms | 72, 68, 69 | 42, 42, 41 |
+| Cast p99, ms | 633, 614, 555 | 299, 267, 279 |
+| Demo precomputation, s | 20.3, 17.5, 18.1 | 18.7, 17.5, 17.5 |
+| Close-to-tally, s | 8.6, 8.3, 8.2 | 7.8, 7.8, 7.7 |
+
 ## A suspected AVX2 regression
 
 `ElectionBenchmark 4000000 40` verified its commitments in 126 s at `13a0cb1` and in 184 s at `2967b48`. A run of `850b86a`
