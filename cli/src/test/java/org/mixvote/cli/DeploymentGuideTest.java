@@ -155,8 +155,8 @@ class DeploymentGuideTest {
     for (int voter = 0; voter <= 10; voter++) {
       List<String> codes = readFirstCodes(voter);
       if (voter == REISSUED_VOTER) {
-        assertThat(guide.runBlock("vote", codes.get(0), codes.get(1), "yes"))
-            .contains("Your ballot is saved");
+        assertThat(guide.runBlock("vote", codes.get(0), codes.get(1), "yes", "cast"))
+            .containsSubsequence("Your ballot:", "Yes", "Your ballot is saved");
       } else {
         castVote(voter, codes, voter < 7 ? "yes" : voter < 10 ? "no" : "blank").assertSuccess();
       }
