@@ -98,6 +98,10 @@ above. After the last change to the servers, at `0afd7f3`, all 47 scenarios pass
 seeds 0 to 100,799. None of them relayed a reply, so `cheat-in-relayed-shuffle` was added. It passed its first run on
 that commit; every trustee ran `sum_reply` and found the false proof.
 
+The [design reviews](design-review-servers.md) and the [log binding](log-binding.md) then changed the servers again. At `45d45cf`, the 52
+scenarios that fit 8 cores passed in one run with no violation, and so did seeds 0 to 100,799. A model that wrote neither change read the
+new rule on receipt gaps and the fuzzer's new invariant for notes. The first is stricter; the second allows only what signed-note requires.
+
 ## Closing the gaps
 
 A model that wrote none of the servers compared the promises with the 48 scenarios again. It added five, all with 7 replicas. Their
