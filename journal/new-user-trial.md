@@ -48,6 +48,7 @@ thread just as picocli stored `System.err`. The tests ran these commands in proc
 ## Not changed
 
 - Commands that use the Vector API print the JVM's incubator warning. The manual explains it.
-- The public page's percentages include blank answers (81.8% yes), and the certificate's exclude them (90%), as its heading says.
-- In a terminal, `vote` cast the ballot after the last answer. It has since gained a review step.
 - Voter numbers start at 0.
+
+Two more findings were fixed later. The public page's percentages included blank answers (81.8% yes) while the certificate's
+excluded them (90%); both now exclude them. In a terminal, `vote` cast the ballot after the last answer; it now has a review step.

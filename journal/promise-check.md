@@ -99,7 +99,8 @@ seeds 0 to 100,799. None of them relayed a reply, so `cheat-in-relayed-shuffle` 
 that commit; every trustee ran `sum_reply` and found the false proof.
 
 The [design reviews](design-review-servers.md) and the [log binding](log-binding.md) then changed the servers again. At `45d45cf`, the 52
-scenarios that fit 8 cores passed in one run with no violation, and so did seeds 0 to 100,799. A model that wrote neither change read the
+scenarios that fit 8 cores passed in one run with no violation, and so did seeds 0 to 100,799.
+`forty-mixers-faulty-relays` passed on that commit too, in 535 s on 32 cores. A model that wrote neither change read the
 new rule on receipt gaps and the fuzzer's new invariant for notes. The first is stricter; the second allows only what signed-note requires.
 
 ## Closing the gaps
