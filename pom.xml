@@ -24,6 +24,7 @@
     <module>client</module>
     <module>trustee</module>
     <module>replica</module>
+    <module>node</module>
     <module>administration</module>
     <module>rehearsal</module>
     <module>cli</module>

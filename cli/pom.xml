@@ -13,7 +13,7 @@
   <dependencies>
     <dependency>
       <groupId>org.mixvote</groupId>
-      <artifactId>mixvote-replica</artifactId>
+      <artifactId>mixvote-node</artifactId>
       <version>${project.version}</version>
     </dependency>
     <dependency>

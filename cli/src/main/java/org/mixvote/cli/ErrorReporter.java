@@ -13,6 +13,7 @@ import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeoutException;
 import org.mixvote.common.MalformedDataException;
 import org.mixvote.common.VerificationException;
+import org.mixvote.node.directory.MissingOptionException;
 import picocli.CommandLine;
 import picocli.CommandLine.ParameterException;
 import picocli.CommandLine.ParseResult;
@@ -35,7 +36,7 @@ public final class ErrorReporter {
   static int reportExecutionError(Exception exception, CommandLine command, ParseResult parsed) {
     Throwable failure = unwrapFailure(exception);
     String message = describeFailure(failure);
-    if (failure instanceof UsageException) {
+    if (failure instanceof UsageException || failure instanceof MissingOptionException) {
       return reportWrongUsage(command, message);
     }
     command.getErr().println("error: " + message);

@@ -1,5 +1,6 @@
 package org.mixvote.cli;
 
+import java.time.Clock;
 import java.util.Collection;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -12,12 +13,12 @@ import org.mixvote.cli.export.ExportCommand;
 import org.mixvote.cli.key.KeyCommand;
 import org.mixvote.cli.key.KeygenCommand;
 import org.mixvote.cli.node.MixerCommand;
+import org.mixvote.cli.node.PreflightCommand;
 import org.mixvote.cli.node.ReplicaCommand;
 import org.mixvote.cli.observer.ArchiveCommand;
 import org.mixvote.cli.observer.AuditCommand;
 import org.mixvote.cli.observer.StatusCommand;
 import org.mixvote.cli.page.PageCommand;
-import org.mixvote.cli.preflight.PreflightCommand;
 import org.mixvote.cli.proposal.PostponeCommand;
 import org.mixvote.cli.proposal.ReissueCommand;
 import org.mixvote.cli.rehearsal.DemoCommand;
@@ -59,7 +60,15 @@ public final class Main {
   @Option(names = "--version", versionHelp = true, description = "Show the version.")
   boolean versionRequested;
 
-  private Main() {}
+  private final Clock clock;
+
+  private Main(Clock clock) {
+    this.clock = clock;
+  }
+
+  Clock getClock() {
+    return clock;
+  }
 
   public static void main(String[] arguments) {
     if (arguments.length > 0 && CLIENT_COMMANDS.contains(arguments[0])) {
@@ -67,7 +76,7 @@ public final class Main {
     }
     int exitStatus = ExitStatus.FAILURE;
     try {
-      exitStatus = createCommandLine(arguments).execute(arguments);
+      exitStatus = createCommandLine(Clock.systemUTC(), arguments).execute(arguments);
     } catch (Error error) {
       // Without the exit below, other threads would keep a failed process alive.
       Thread thread = Thread.currentThread();
@@ -77,16 +86,20 @@ public final class Main {
   }
 
   /** Builds the parser, with only the command that {@code arguments} names to start quickly. */
-  static CommandLine createCommandLine(String... arguments) {
-
+  static CommandLine createCommandLine(Clock clock, String... arguments) {
     Map<String, Class<?>> commands = listCommands();
     Class<?> namedCommand = arguments.length == 0 ? null : commands.get(arguments[0]);
-    return createCommandLine(namedCommand == null ? commands.values() : List.of(namedCommand));
+    return createCommandLine(
+        clock, namedCommand == null ? commands.values() : List.of(namedCommand));
   }
 
   /** Builds the parser for {@code commands}, which are picocli classes or instances. */
   public static CommandLine createCommandLine(Collection<?> commands) {
-    CommandLine commandLine = new CommandLine(new Main());
+    return createCommandLine(Clock.systemUTC(), commands);
+  }
+
+  private static CommandLine createCommandLine(Clock clock, Collection<?> commands) {
+    CommandLine commandLine = new CommandLine(new Main(clock));
     commandLine
         .getCommandSpec()
         .version("mixvote " + Main.class.getPackage().getImplementationVersion());

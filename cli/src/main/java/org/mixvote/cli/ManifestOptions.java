@@ -2,9 +2,8 @@ package org.mixvote.cli;
 
 import java.io.IOException;
 import java.nio.file.Path;
-import org.mixvote.common.Hash;
-import org.mixvote.election.json.DocumentFiles;
 import org.mixvote.election.manifest.Manifest;
+import org.mixvote.node.directory.NodeSettings;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 
@@ -16,10 +15,6 @@ public final class ManifestOptions {
   @Mixin ElectionIdOption pinned;
 
   public Manifest readManifest() throws IOException {
-    return readManifest(manifestFile, pinned.getElectionId());
-  }
-
-  public static Manifest readManifest(Path file, Hash electionId) throws IOException {
-    return DocumentFiles.readDocument(file, bytes -> Manifest.decode(bytes, electionId));
+    return NodeSettings.readManifest(manifestFile, pinned.getElectionId());
   }
 }

@@ -30,9 +30,10 @@ class ArchitectureTest {
           entry("client", List.of("election", "transport")),
           entry("trustee", List.of("client")),
           entry("replica", List.of("board", "trustee")),
+          entry("node", List.of("replica")),
           entry("administration", List.of("client")),
           entry("rehearsal", List.of("administration")),
-          entry("cli", List.of("replica", "rehearsal")));
+          entry("cli", List.of("node", "rehearsal")));
 
   private static final JavaClasses SHIPPED_CLASSES =
       new ClassFileImporter()

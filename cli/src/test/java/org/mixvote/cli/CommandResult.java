@@ -6,6 +6,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.fasterxml.jackson.databind.JsonNode;
 import java.io.PrintWriter;
 import java.io.StringWriter;
+import java.time.Clock;
+import java.time.Instant;
+import java.time.ZoneOffset;
 import java.util.Arrays;
 import java.util.Iterator;
 import java.util.List;
@@ -13,8 +16,16 @@ import org.mixvote.election.json.Json;
 
 /** The outcome of a command that ran in this process. */
 record CommandResult(int exitStatus, String output, String errors) {
+  /** Precedes every test election, so that no result depends on today's date. */
+  static final Clock FIXED_CLOCK =
+      Clock.fixed(Instant.parse("2026-01-01T00:00:00Z"), ZoneOffset.UTC);
+
   /** Runs the words of {@code template}, with each word "?" replaced by the next value. */
   static CommandResult runCommand(String template, Object... values) {
+    return runCommand(FIXED_CLOCK, template, values);
+  }
+
+  static CommandResult runCommand(Clock clock, String template, Object... values) {
     Iterator<Object> remainingValues = List.of(values).iterator();
     String[] arguments =
         Arrays.stream(template.split(" ", -1))
@@ -23,7 +34,7 @@ record CommandResult(int exitStatus, String output, String errors) {
     StringWriter output = new StringWriter();
     StringWriter errors = new StringWriter();
     int exitStatus =
-        Main.createCommandLine(arguments)
+        Main.createCommandLine(clock, arguments)
             .setOut(new PrintWriter(output))
             .setErr(new PrintWriter(errors))
             .execute(arguments);

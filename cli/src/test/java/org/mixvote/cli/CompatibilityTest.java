@@ -30,14 +30,15 @@ import org.junit.jupiter.params.provider.ValueSource;
 import org.mixvote.administration.proposal.ProposalFiles;
 import org.mixvote.board.storage.RocksBoardStore;
 import org.mixvote.board.storage.StoreOwner;
-import org.mixvote.cli.node.NodeFile;
-import org.mixvote.cli.node.NodeSettings;
-import org.mixvote.cli.node.PinnedNode;
+import org.mixvote.cli.key.SecretInput;
 import org.mixvote.client.status.ElectionStatus;
 import org.mixvote.common.Directories;
 import org.mixvote.common.Hash;
 import org.mixvote.election.participant.AddressBook;
 import org.mixvote.election.participant.Role;
+import org.mixvote.node.directory.NodeFile;
+import org.mixvote.node.directory.NodeSettings;
+import org.mixvote.node.directory.PinnedNode;
 import org.mixvote.rehearsal.cluster.LoopbackPorts;
 import org.mixvote.replica.Replica;
 import org.mixvote.replica.ReplicaConfiguration;
@@ -313,7 +314,7 @@ class CompatibilityTest {
           new ReplicaConfiguration(
               settings.readManifest(),
               () -> addresses,
-              settings.readKey(Role.REPLICA),
+              SecretInput.readNodeKey(settings, Role.REPLICA),
               settings.files().get(NodeFile.ROLL),
               settings.dataDirectory(),
               Optional.empty(),
@@ -334,7 +335,7 @@ class CompatibilityTest {
               new MixerConfiguration(
                   settings.readManifest(),
                   () -> addresses,
-                  settings.readKey(Role.MIXER),
+                  SecretInput.readNodeKey(settings, Role.MIXER),
                   settings.dataDirectory())));
     }
   }

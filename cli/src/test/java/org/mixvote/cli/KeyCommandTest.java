@@ -88,7 +88,7 @@ class KeyCommandTest {
   @Test
   void noOptionOfAnyCommandTakesASecretAsItsValue() {
     assertThat(
-            streamOptions(Main.createCommandLine())
+            streamOptions(Main.createCommandLine(CommandResult.FIXED_CLOCK))
                 .filter(
                     option ->
                         option.longestName().matches(".*(key|passphrase|password|secret|codes).*")))

@@ -57,7 +57,7 @@ class RecoverCommandTest {
     arguments.add("--election-id=" + ELECTION.getManifest().getElectionId().toHex());
     arguments.add("--key=" + directory.resolve(replicaIndex + ".key"));
     arguments.add("--data-directory=" + directory.resolve("data"));
-    return Main.createCommandLine("replica")
+    return Main.createCommandLine(CommandResult.FIXED_CLOCK, "replica")
         .setErr(new PrintWriter(errorOutput, true))
         .execute(arguments.toArray(String[]::new));
   }

@@ -8,10 +8,10 @@ import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.EnumMap;
 import java.util.Map;
-import org.mixvote.cli.node.NodeFile;
-import org.mixvote.cli.node.NodeSettings;
-import org.mixvote.cli.node.PinnedNode;
 import org.mixvote.election.manifest.Manifest;
+import org.mixvote.node.directory.NodeFile;
+import org.mixvote.node.directory.NodeSettings;
+import org.mixvote.node.directory.PinnedNode;
 
 /**
  * A writable copy of the election in {@code fixtures/RELEASE}, with one directory for each party.

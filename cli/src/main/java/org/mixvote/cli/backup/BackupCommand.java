@@ -5,6 +5,8 @@ import java.nio.file.Path;
 import java.util.concurrent.Callable;
 import org.mixvote.cli.ExitStatus;
 import org.mixvote.cli.OutputOptions;
+import org.mixvote.node.backup.BackupSummary;
+import org.mixvote.node.backup.BackupWriter;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;

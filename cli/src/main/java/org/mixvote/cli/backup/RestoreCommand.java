@@ -7,6 +7,8 @@ import org.jspecify.annotations.Nullable;
 import org.mixvote.cli.ExitStatus;
 import org.mixvote.cli.OutputOptions;
 import org.mixvote.cli.UsageException;
+import org.mixvote.node.backup.BackupReader;
+import org.mixvote.node.backup.BackupSummary;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;

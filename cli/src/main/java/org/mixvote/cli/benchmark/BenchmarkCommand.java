@@ -5,6 +5,8 @@ import org.mixvote.cli.ExitStatus;
 import org.mixvote.cli.OutputOptions;
 import org.mixvote.cli.UsageException;
 import org.mixvote.math.Parallelism;
+import org.mixvote.node.benchmark.BenchmarkRun;
+import org.mixvote.node.benchmark.StepTimer;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;

@@ -5,6 +5,8 @@ import java.util.LinkedHashMap;
 import java.util.Locale;
 import java.util.Map;
 import java.util.function.ToLongFunction;
+import org.mixvote.node.benchmark.Step;
+import org.mixvote.node.benchmark.StepTimer;
 
 /**
  * The result of the benchmark.

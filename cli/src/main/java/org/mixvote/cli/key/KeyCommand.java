@@ -10,7 +10,6 @@ import java.util.Optional;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
 import org.mixvote.cli.ExitStatus;
-import org.mixvote.cli.ManifestOptions;
 import org.mixvote.cli.OutputOptions;
 import org.mixvote.cli.UsageException;
 import org.mixvote.common.Hash;
@@ -18,6 +17,7 @@ import org.mixvote.common.VerificationException;
 import org.mixvote.election.manifest.Manifest;
 import org.mixvote.election.participant.Identity;
 import org.mixvote.election.participant.Role;
+import org.mixvote.node.directory.NodeSettings;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -87,7 +87,7 @@ public final class KeyCommand {
       if (identityFile != null || manifestFile == null || electionId == null) {
         throw new UsageException("expected either --identity, or --manifest and --election-id");
       }
-      Manifest manifest = ManifestOptions.readManifest(manifestFile, electionId);
+      Manifest manifest = NodeSettings.readManifest(manifestFile, electionId);
       return Arrays.stream(Role.values())
           .flatMap(role -> manifest.getParticipants(role).stream())
           .toList();

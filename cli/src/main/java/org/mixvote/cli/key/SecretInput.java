@@ -14,6 +14,8 @@ import org.mixvote.common.MalformedDataException;
 import org.mixvote.election.participant.KeyFile;
 import org.mixvote.election.participant.Passphrase;
 import org.mixvote.election.participant.Role;
+import org.mixvote.node.directory.NodeFile;
+import org.mixvote.node.directory.NodeSettings;
 
 /** Reads key files and passphrases. A passphrase never comes from an argument. */
 public final class SecretInput {
@@ -41,6 +43,14 @@ public final class SecretInput {
           "%s: is a %s key, expected a %s key".formatted(keyFile, key.getRole(), expectedRole));
     }
     return key;
+  }
+
+  /** Reads the key that {@code settings} name, and may prompt for its passphrase. */
+  public static KeyFile readNodeKey(NodeSettings settings, Role expectedRole) throws IOException {
+    return readKey(
+        settings.requireFile(NodeFile.KEY),
+        settings.files().get(NodeFile.PASSPHRASE),
+        expectedRole);
   }
 
   /** Reads {@code file}, which is the value of {@code option}, or else prompts twice. */

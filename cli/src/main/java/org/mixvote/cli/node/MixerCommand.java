@@ -2,12 +2,17 @@ package org.mixvote.cli.node;
 
 import java.io.IOException;
 import java.util.concurrent.Callable;
+import org.mixvote.cli.CommandClock;
 import org.mixvote.cli.ExitStatus;
 import org.mixvote.cli.OutputOptions;
+import org.mixvote.cli.key.SecretInput;
 import org.mixvote.election.manifest.Manifest;
 import org.mixvote.election.participant.KeyFile;
 import org.mixvote.election.participant.Role;
 import org.mixvote.election.participant.TrusteeId;
+import org.mixvote.node.HeapWarmUp;
+import org.mixvote.node.directory.NodeInitializer;
+import org.mixvote.node.directory.NodeSettings;
 import org.mixvote.trustee.TrusteeDecorator;
 import org.mixvote.trustee.mixer.Mixer;
 import org.mixvote.trustee.mixer.MixerConfiguration;
@@ -43,7 +48,9 @@ public final class MixerCommand {
     public Integer call() throws IOException {
       NodeSettings settings = node.createSettings(node.collectFiles());
       Manifest manifest = settings.readManifest();
-      TrusteeId self = settings.pinElection(manifest, settings.readKey(Role.MIXER));
+      TrusteeId self =
+          NodeInitializer.pinElection(
+              settings, manifest, SecretInput.readNodeKey(settings, Role.MIXER));
       node.printPinnedElection(output, manifest, self);
       return ExitStatus.SUCCESS;
     }
@@ -59,14 +66,15 @@ public final class MixerCommand {
     @ParentCommand MixerCommand parent;
     @Mixin NodeOptions node;
     @Mixin ServerOptions server;
+    @Mixin CommandClock time;
 
     @Override
     public Integer call() throws IOException {
       server.configureProcess();
       NodeSettings settings = node.resolveSettings(node.collectFiles());
       Manifest manifest = settings.readManifest();
-      HeapWarmUp.growHeap(manifest);
-      KeyFile key = settings.readKey(Role.MIXER);
+      HeapWarmUp.growHeap(manifest, time.getClock().instant());
+      KeyFile key = SecretInput.readNodeKey(settings, Role.MIXER);
       StopSignals signals = StopSignals.installHandler();
       try (AddressesFile addresses = settings.watchAddresses(manifest, key);
           Mixer mixer =

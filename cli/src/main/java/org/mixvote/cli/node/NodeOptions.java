@@ -13,6 +13,9 @@ import org.mixvote.cli.key.PassphraseOption;
 import org.mixvote.common.Hash;
 import org.mixvote.election.manifest.Manifest;
 import org.mixvote.election.participant.TrusteeId;
+import org.mixvote.node.directory.NodeFile;
+import org.mixvote.node.directory.NodeSettings;
+import org.mixvote.node.directory.PinnedNode;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 

@@ -9,8 +9,10 @@ import org.mixvote.board.Board;
 import org.mixvote.board.state.DiskProgress;
 import org.mixvote.cli.ExitStatus;
 import org.mixvote.cli.OutputOptions;
+import org.mixvote.cli.key.SecretInput;
 import org.mixvote.election.manifest.Manifest;
 import org.mixvote.election.participant.Role;
+import org.mixvote.node.directory.NodeSettings;
 import org.mixvote.replica.Replica;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -36,7 +38,7 @@ final class RecoverCommand implements Callable<Integer> {
   public Integer call() throws IOException {
     NodeSettings settings = node.resolveSettings(node.collectFiles());
     Manifest manifest = settings.readManifest();
-    int index = manifest.requireIndex(settings.readKey(Role.REPLICA));
+    int index = manifest.requireIndex(SecretInput.readNodeKey(settings, Role.REPLICA));
     Path directory = Replica.getBoardDirectory(node.dataDirectory);
     if (!Files.isDirectory(directory)) {
       throw new NoSuchFileException(directory.toString());

@@ -2,17 +2,19 @@ package org.mixvote.cli.node;
 
 import java.io.IOException;
 import java.nio.file.Files;
-import java.nio.file.Path;
-import java.time.Clock;
-import java.time.Instant;
 import java.util.concurrent.Callable;
-import org.mixvote.board.storage.BoardSnapshots;
+import org.mixvote.cli.CommandClock;
 import org.mixvote.cli.ExitStatus;
 import org.mixvote.cli.OutputOptions;
+import org.mixvote.cli.key.SecretInput;
 import org.mixvote.election.manifest.Manifest;
 import org.mixvote.election.participant.KeyFile;
 import org.mixvote.election.participant.Role;
 import org.mixvote.election.participant.TrusteeId;
+import org.mixvote.node.HeapWarmUp;
+import org.mixvote.node.directory.NodeFile;
+import org.mixvote.node.directory.NodeInitializer;
+import org.mixvote.node.directory.NodeSettings;
 import org.mixvote.replica.Replica;
 import org.mixvote.replica.ReplicaConfiguration;
 import org.mixvote.replica.ReplicaDecorator;
@@ -50,36 +52,20 @@ public final class ReplicaCommand {
     boolean isReplacementDisk;
 
     @Mixin OutputOptions output;
+    @Mixin CommandClock time;
 
     @Override
     public Integer call() throws IOException {
       NodeSettings settings = options.node.createSettings(options.collectFiles());
       Manifest manifest = settings.readManifest();
-      if (!isReplacementDisk) {
-        requireNewBoard(settings.dataDirectory(), manifest);
-      }
-      KeyFile key = settings.readKey(Role.REPLICA);
-      TrusteeId self = settings.pinElection(manifest, key);
-      if (!isReplacementDisk) {
-        Replica.initialize(settings.dataDirectory(), manifest, key);
-      }
+      KeyFile key = SecretInput.readNodeKey(settings, Role.REPLICA);
+      TrusteeId self =
+          isReplacementDisk
+              ? NodeInitializer.pinElection(settings, manifest, key)
+              : NodeInitializer.initializeReplica(
+                  settings, manifest, key, time.getClock().instant());
       options.node.printPinnedElection(output, manifest, self);
       return ExitStatus.SUCCESS;
-    }
-
-    private static void requireNewBoard(Path dataDirectory, Manifest manifest) throws IOException {
-      if (BoardSnapshots.hasDatabase(Replica.getBoardDirectory(dataDirectory))) {
-        throw new IOException(
-            dataDirectory
-                + " already holds a board; --replacement-disk pins the files again and keeps it");
-      }
-      // A fork of a board that has shuffled would make trustees reuse their secrets.
-      if (!Instant.now().isBefore(manifest.getClosingTime().toInstant())) {
-        throw new IOException(
-            "the closing time "
-                + manifest.getClosingTime()
-                + " has passed: give --replacement-disk to join the existing board, or use a new manifest");
-      }
     }
   }
 
@@ -93,6 +79,7 @@ public final class ReplicaCommand {
     @ParentCommand ReplicaCommand parent;
     @Mixin ReplicaOptions options;
     @Mixin ServerOptions server;
+    @Mixin CommandClock time;
 
     @Override
     public Integer call() throws IOException {
@@ -103,9 +90,9 @@ public final class ReplicaCommand {
       // A rehearsal's polls can be open before the opening time, and growing the heap can take
       // 20 s, during which the board may lack a quorum.
       if (!(isRestart && manifest.isRehearsal())) {
-        HeapWarmUp.growHeap(manifest);
+        HeapWarmUp.growHeap(manifest, time.getClock().instant());
       }
-      KeyFile key = settings.readKey(Role.REPLICA);
+      KeyFile key = SecretInput.readNodeKey(settings, Role.REPLICA);
       StopSignals signals = StopSignals.installHandler();
       try (AddressesFile addresses = settings.watchAddresses(manifest, key)) {
         ReplicaConfiguration configuration =
@@ -117,7 +104,7 @@ public final class ReplicaCommand {
                 settings.dataDirectory(),
                 settings.findCertificate(),
                 settings.readVotingPage());
-        try (Replica replica = Replica.start(configuration, parent.decorator, Clock.systemUTC())) {
+        try (Replica replica = Replica.start(configuration, parent.decorator, time.getClock())) {
           signals.awaitSignal(replica.getTermination());
           replica.drainRequests();
         }

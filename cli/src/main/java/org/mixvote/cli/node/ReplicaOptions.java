@@ -4,6 +4,7 @@ import java.nio.file.Path;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 import org.mixvote.cli.page.VotingPageOption;
+import org.mixvote.node.directory.NodeFile;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 

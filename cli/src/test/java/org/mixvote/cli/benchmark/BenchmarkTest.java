@@ -4,6 +4,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import org.junit.jupiter.api.Test;
 import org.mixvote.cli.OutputOptions;
+import org.mixvote.node.benchmark.BenchmarkRun;
+import org.mixvote.node.benchmark.Step;
+import org.mixvote.node.benchmark.StepTimer;
 
 class BenchmarkTest {
   @Test

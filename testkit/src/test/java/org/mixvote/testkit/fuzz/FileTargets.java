@@ -167,7 +167,7 @@ record FileTargets(Path directory) {
   }
 
   private FuzzTarget createChecksumsTarget() throws IOException {
-    Class<?> type = Samples.loadClass("cli.backup.Checksums");
+    Class<?> type = Samples.loadClass("node.backup.Checksums");
     return createTarget(
         "SHA256SUMS",
         file -> Files.writeString(file, HASH.toHex() + "  pinned/node.json\n"),

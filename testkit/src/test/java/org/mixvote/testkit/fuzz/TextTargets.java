@@ -19,7 +19,6 @@ import java.util.function.Function;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.mixvote.administration.draft.ElectionTimes;
-import org.mixvote.cli.node.NodeFile;
 import org.mixvote.client.receipt.Evidence;
 import org.mixvote.client.statement.AnswerBody;
 import org.mixvote.client.statement.SignedStatement;
@@ -33,6 +32,7 @@ import org.mixvote.election.json.Json;
 import org.mixvote.election.manifest.Manifest;
 import org.mixvote.election.participant.Address;
 import org.mixvote.election.participant.Role;
+import org.mixvote.node.directory.NodeFile;
 import org.mixvote.tlog.LogIdentity;
 import org.mixvote.tlog.checkpoint.CertifiedCheckpoint;
 import org.mixvote.tlog.checkpoint.Receipt;
@@ -126,9 +126,14 @@ final class TextTargets {
   static List<FuzzTarget> listDocumentTargets() {
     return List.of(
         createJsonTarget(
-            "cli.backup.BackupSummary", 1, HASH.toHex(), Role.REPLICA, 0, 1L, 1L, true, 1, 1L),
+            "node.backup.BackupSummary", 1, HASH.toHex(), Role.REPLICA, 0, 1L, 1L, true, 1, 1L),
         createJsonTarget(
-            "cli.node.PinnedNode", 1, HASH, Role.REPLICA, 0, Map.of(NodeFile.KEY, "key.json")),
+            "node.directory.PinnedNode",
+            1,
+            HASH,
+            Role.REPLICA,
+            0,
+            Map.of(NodeFile.KEY, "key.json")),
         createJsonTarget("client.audit.AuditState", 1, HASH, "note", 1L, HASH, List.of(HASH)),
         createJsonTarget(
             "administration.registrar.RegistrarDirectory$SignedRollRecord", 1, HASH, HASH));

@@ -1,0 +1,171 @@
+package org.mixvote.node.backup;
+
+import java.io.IOException;
+import java.nio.channels.FileChannel;
+import java.nio.file.FileAlreadyExistsException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
+import java.nio.file.attribute.UserPrincipal;
+import java.time.Duration;
+import java.util.Map;
+import java.util.Objects;
+import java.util.TreeMap;
+import org.mixvote.board.Board;
+import org.mixvote.board.storage.BoardSnapshots;
+import org.mixvote.board.storage.DirectoryInUseException;
+import org.mixvote.common.Directories;
+import org.mixvote.common.DurableFiles;
+import org.mixvote.common.Hash;
+import org.mixvote.election.json.Json;
+import org.mixvote.election.manifest.Manifest;
+import org.mixvote.election.participant.Address;
+import org.mixvote.node.AdminClient;
+import org.mixvote.node.directory.NodeSettings;
+import org.mixvote.node.directory.PinnedNode;
+import org.mixvote.replica.Replica;
+import org.mixvote.replica.ReplicaAdmin;
+import org.mixvote.trustee.storage.TrusteeDirectory;
+
+/**
+ * Copies a running or stopped node's data, without its secrets and caches. The log is copied from a
+ * snapshot; blob files are immutable, and are listed after that snapshot.
+ */
+public final class BackupWriter {
+  private static final Duration SNAPSHOT_TIMEOUT = Duration.ofSeconds(30);
+
+  private final Path dataDirectory;
+  private final PinnedNode node;
+  private final boolean includesBlobs;
+  private final Map<String, Path> sourcesByPath = new TreeMap<>();
+  private long byteCount;
+
+  private BackupWriter(Path dataDirectory, PinnedNode node, boolean includesBlobs) {
+    this.dataDirectory = dataDirectory;
+    this.node = node;
+    this.includesBlobs = includesBlobs;
+  }
+
+  /** Writes a backup, which is complete once it has its checksums file. */
+  public static BackupSummary writeBackup(
+      Path dataDirectory, Path outputDirectory, boolean includesBlobs) throws IOException {
+    PinnedNode node = PinnedNode.read(dataDirectory);
+    if (Files.exists(outputDirectory) && !Directories.isEmptyDirectory(outputDirectory)) {
+      throw new FileAlreadyExistsException(outputDirectory.toString());
+    }
+    boolean isMixer = node.toTrustee().isMixer();
+    BackupWriter writer = new BackupWriter(dataDirectory, node, includesBlobs && !isMixer);
+    writer.addFiles(dataDirectory.resolve(PinnedNode.DIRECTORY_NAME));
+    for (String name : TrusteeDirectory.DURABLE_NAMES) {
+      writer.addFiles(
+          (isMixer ? dataDirectory : Replica.getTrusteeDirectory(dataDirectory)).resolve(name));
+    }
+    return isMixer ? writer.copyFiles(outputDirectory, 0) : writer.copyReplica(outputDirectory);
+  }
+
+  private BackupSummary copyReplica(Path outputDirectory) throws IOException {
+    requireOwningUser();
+    Path snapshotDirectory = ReplicaAdmin.getSnapshotDirectory(dataDirectory);
+    try (FileChannel lockChannel =
+        FileChannel.open(
+            dataDirectory.resolve("backup-lock"),
+            StandardOpenOption.CREATE,
+            StandardOpenOption.WRITE)) {
+      if (lockChannel.tryLock() == null) {
+        throw new IOException("another backup of " + dataDirectory + " is in progress");
+      }
+      Directories.deleteDirectory(snapshotDirectory);
+      Files.createDirectory(snapshotDirectory);
+      try {
+        long logSize = writeSnapshot(snapshotDirectory);
+        addFiles(snapshotDirectory, Replica.getBoardDirectory(dataDirectory));
+        if (includesBlobs) {
+          addFiles(Replica.getBlobDirectory(dataDirectory));
+        }
+        return copyFiles(outputDirectory, logSize);
+      } finally {
+        Directories.deleteDirectory(snapshotDirectory);
+      }
+    }
+  }
+
+  /** Files that another user, such as root, left in the directory would make the replica fail. */
+  private void requireOwningUser() throws IOException {
+    UserPrincipal owner = Files.getOwner(Replica.getBoardDirectory(dataDirectory));
+    Path probeFile = Files.createTempFile(dataDirectory, "owner", DurableFiles.TEMPORARY_SUFFIX);
+    UserPrincipal user = Files.getOwner(probeFile);
+    Files.delete(probeFile);
+    if (!user.equals(owner)) {
+      throw new IOException(
+          "%s belongs to %s: run the backup as that user, not as %s"
+              .formatted(dataDirectory, owner, user));
+    }
+  }
+
+  /** Returns the log size of the verified snapshot. */
+  private long writeSnapshot(Path snapshotDirectory) throws IOException {
+    NodeSettings settings = node.toSettings(dataDirectory, Map.of());
+    Manifest manifest = settings.readManifest();
+    try {
+      BoardSnapshots.writeSnapshot(Replica.getBoardDirectory(dataDirectory), snapshotDirectory);
+    } catch (DirectoryInUseException inUse) {
+      Address admin =
+          settings
+              .readAddresses(manifest)
+              .findAdminAddress(node.toTrustee())
+              .orElseThrow(
+                  () ->
+                      new IOException(
+                          "the running replica has no admin address: add one to the addresses file and restart it, or stop it",
+                          inUse));
+      AdminClient.sendRequest(
+          admin,
+          endpoint -> endpoint.post(ReplicaAdmin.SNAPSHOT_PATH, new byte[0], 0, SNAPSHOT_TIMEOUT));
+    }
+    long logSize = BoardSnapshots.verifySnapshot(snapshotDirectory);
+    // Marked here and not when restoring, so that a backup that is copied back by hand is safe too.
+    Board.markRestored(snapshotDirectory, manifest.getLogIdentity(), node.index());
+    return logSize;
+  }
+
+  private void addFiles(Path root) throws IOException {
+    addFiles(root, root);
+  }
+
+  /** Adds the files at or below {@code root}, to be restored at {@code restoredRoot}. */
+  private void addFiles(Path root, Path restoredRoot) throws IOException {
+    for (Map.Entry<Path, Long> file : Directories.listFileSizes(root).entrySet()) {
+      if (!file.getKey().toString().endsWith(DurableFiles.TEMPORARY_SUFFIX)) {
+        Path path = dataDirectory.relativize(restoredRoot.resolve(root.relativize(file.getKey())));
+        sourcesByPath.put(path.toString(), file.getKey());
+        byteCount += file.getValue();
+      }
+    }
+  }
+
+  private BackupSummary copyFiles(Path outputDirectory, long logSize) throws IOException {
+    BackupSummary summary =
+        new BackupSummary(
+            BackupSummary.FORMAT_VERSION,
+            node.electionId().toHex(),
+            node.role(),
+            node.index(),
+            System.currentTimeMillis(),
+            logSize,
+            includesBlobs,
+            sourcesByPath.size(),
+            byteCount);
+    summary.prepareTarget(outputDirectory);
+    Checksums checksums =
+        Checksums.compute(
+            sourcesByPath.keySet(),
+            path ->
+                Checksums.copyFile(
+                    Objects.requireNonNull(sourcesByPath.get(path)),
+                    outputDirectory.resolve(path)));
+    byte[] summaryBytes = Json.encodePretty(summary);
+    DurableFiles.writeFile(outputDirectory.resolve(BackupSummary.FILE_NAME), summaryBytes);
+    checksums.withFile(BackupSummary.FILE_NAME, Hash.compute(summaryBytes)).write(outputDirectory);
+    return summary;
+  }
+}

@@ -1,0 +1,61 @@
+package org.mixvote.node.directory;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Instant;
+import org.mixvote.board.storage.BoardSnapshots;
+import org.mixvote.common.VerificationException;
+import org.mixvote.election.manifest.Manifest;
+import org.mixvote.election.manifest.Roll;
+import org.mixvote.election.participant.KeyFile;
+import org.mixvote.election.participant.TrusteeId;
+import org.mixvote.replica.Replica;
+
+/** Checks a node's files against the manifest, and pins them in its data directory. */
+public final class NodeInitializer {
+  private NodeInitializer() {}
+
+  /** Pins the election of a replica that has never run in it, and creates its board. */
+  public static TrusteeId initializeReplica(
+      NodeSettings settings, Manifest manifest, KeyFile key, Instant now) throws IOException {
+    requireNewBoard(settings.dataDirectory(), manifest, now);
+    TrusteeId self = pinElection(settings, manifest, key);
+    Replica.initialize(settings.dataDirectory(), manifest, key);
+    return self;
+  }
+
+  /** Pins the election of a mixer, or of a replica that must catch up before it votes. */
+  public static TrusteeId pinElection(NodeSettings settings, Manifest manifest, KeyFile key)
+      throws IOException {
+    TrusteeId self = manifest.requireTrustee(key);
+    settings.readAddresses(manifest);
+    Path rollFile = self.isMixer() ? null : settings.requireFile(NodeFile.ROLL);
+    if (rollFile != null
+        && !Roll.read(rollFile).getReference().equals(manifest.getRollReference())) {
+      throw new VerificationException(
+          "manifest.roll", rollFile + " is not the roll that the manifest names");
+    }
+    settings.readVotingPage();
+    if (settings.findCertificate().isPresent()) {
+      settings.findCertificate().get().readCertificate();
+    }
+    PinnedNode.pinNode(settings, self);
+    return self;
+  }
+
+  private static void requireNewBoard(Path dataDirectory, Manifest manifest, Instant now)
+      throws IOException {
+    if (BoardSnapshots.hasDatabase(Replica.getBoardDirectory(dataDirectory))) {
+      throw new IOException(
+          dataDirectory
+              + " already holds a board; --replacement-disk pins the files again and keeps it");
+    }
+    // A fork of a board that has shuffled would make trustees reuse their secrets.
+    if (!now.isBefore(manifest.getClosingTime().toInstant())) {
+      throw new IOException(
+          "the closing time "
+              + manifest.getClosingTime()
+              + " has passed: give --replacement-disk to join the existing board, or use a new manifest");
+    }
+  }
+}

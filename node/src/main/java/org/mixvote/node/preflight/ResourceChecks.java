@@ -1,0 +1,133 @@
+package org.mixvote.node.preflight;
+
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Locale;
+import org.mixvote.crypto.records.RecordLayout;
+import org.mixvote.election.participant.Role;
+import org.mixvote.node.preflight.Finding.Verdict;
+import org.mixvote.transport.http.ListenerLimits;
+
+/** Compares a machine with what an election needs at full turnout. */
+record ResourceChecks(Role role, int rollSize, int trusteeCount) {
+  private static final long GIBIBYTE = 1L << 30;
+  private static final long BASE_HEAP_BYTE_COUNT = 128L << 20;
+
+  /** Gives about the 12 GiB with which the measured election of 4,000,000 ballots ran. */
+  private static final long HEAP_BYTES_PER_VOTER = 3000;
+
+  /** The roll, a ballot and a revote, with their indexes. */
+  private static final long LOG_BYTES_PER_VOTER = 1000;
+
+  private static final long CACHED_POINT_BYTE_COUNT = 64;
+  private static final double MAXIMUM_SYNC_MILLIS = 10;
+  private static final int FULL_VECTOR_BIT_COUNT = 512;
+
+  List<Finding> checkMachine(Machine machine) {
+    List<Finding> findings =
+        new ArrayList<>(
+            List.of(
+                checkDiskSpace(machine),
+                checkMemory(machine),
+                checkOpenFiles(machine),
+                checkVectors(machine)));
+    if (role == Role.REPLICA) {
+      findings.add(1, checkSyncLatency(machine));
+    }
+    return findings;
+  }
+
+  /** Judges the time of one step over {@code sampleSize} ballots against the first lease. */
+  Finding checkSpeed(Duration sampleTime, int sampleSize, Duration lease) {
+    Duration step = sampleTime.multipliedBy(rollSize).dividedBy(sampleSize);
+    return new Finding(
+        "speed",
+        Verdict.of(step.compareTo(lease) > 0, step.compareTo(lease.dividedBy(2)) > 0),
+        String.format(
+            Locale.ROOT,
+            "shuffling and verifying %s ballots takes %.1f s, scaled from %s; a lease lasts %.1f s",
+            rollSize,
+            step.toMillis() / 1e3,
+            sampleSize,
+            lease.toMillis() / 1e3),
+        "aim for half a lease: stop other programs, add cores, or ask the officials for a longer lease_microseconds_per_ballot");
+  }
+
+  private long estimateDiskByteCount() {
+    long byteCount = GIBIBYTE + CACHED_POINT_BYTE_COUNT * rollSize * (trusteeCount + 1);
+    if (role == Role.MIXER) {
+      return byteCount;
+    }
+    for (RecordLayout layout : RecordLayout.values()) {
+      long blobCount = layout == RecordLayout.PLAINTEXTS ? 1 : trusteeCount;
+      byteCount += blobCount * layout.getRecordSize() * layout.getRecordCount(rollSize);
+    }
+    return byteCount + LOG_BYTES_PER_VOTER * rollSize;
+  }
+
+  private Finding checkDiskSpace(Machine machine) {
+    long requiredByteCount = estimateDiskByteCount();
+    long recommendedByteCount = requiredByteCount * 3 / 2;
+    return new Finding(
+        "disk",
+        Verdict.of(
+            machine.diskByteCount() < requiredByteCount,
+            machine.diskByteCount() < recommendedByteCount),
+        "%s available, %s needed"
+            .formatted(formatSize(machine.diskByteCount()), formatSize(requiredByteCount)),
+        "give the data directory %s, which leaves room for repeated steps"
+            .formatted(formatSize(recommendedByteCount)));
+  }
+
+  private static Finding checkSyncLatency(Machine machine) {
+    return new Finding(
+        "fsync",
+        Verdict.of(false, machine.syncMillis() > MAXIMUM_SYNC_MILLIS),
+        String.format(Locale.ROOT, "a durable write takes %.1f ms", machine.syncMillis()),
+        "put the data directory on an SSD: each receipt waits for several such writes");
+  }
+
+  private Finding checkMemory(Machine machine) {
+    long heapByteCount = BASE_HEAP_BYTE_COUNT + HEAP_BYTES_PER_VOTER * rollSize;
+    long memoryByteCount = GIBIBYTE + heapByteCount * 3 / 2;
+    return new Finding(
+        "memory",
+        Verdict.of(
+            Math.min(machine.heapByteCount(), machine.memoryByteCount()) < heapByteCount,
+            machine.memoryByteCount() < memoryByteCount),
+        "the heap may use %s of %s, %s needed"
+            .formatted(
+                formatSize(machine.heapByteCount()),
+                formatSize(machine.memoryByteCount()),
+                formatSize(heapByteCount)),
+        "provide %s of memory, and raise a smaller heap limit with MIXVOTE_JAVA_OPTIONS=-Xmx%sg"
+            .formatted(formatSize(memoryByteCount), Math.ceilDiv(heapByteCount, GIBIBYTE)));
+  }
+
+  private Finding checkOpenFiles(Machine machine) {
+    long requiredCount =
+        2L * ListenerLimits.NODE.maximumConnectionCount()
+            + (role == Role.REPLICA ? ListenerLimits.PUBLIC.maximumConnectionCount() : 0);
+    return new Finding(
+        "open_files",
+        Verdict.of(false, machine.openFileLimit() < requiredCount),
+        "the limit is %s; the node may use %s".formatted(machine.openFileLimit(), requiredCount),
+        "raise 'ulimit -n'; the supplied systemd units set LimitNOFILE");
+  }
+
+  private static Finding checkVectors(Machine machine) {
+    int bitCount = machine.vectorBitCount();
+    return new Finding(
+        "vectors",
+        Verdict.of(false, bitCount < FULL_VECTOR_BIT_COUNT),
+        bitCount == 0
+            ? "the arithmetic uses no vector instructions"
+            : "the arithmetic uses %s-bit vectors".formatted(bitCount),
+        "none if the speed check passes; otherwise use a processor with AVX-512, and expose it to the virtual machine");
+  }
+
+  private static String formatSize(long byteCount) {
+    return String.format(Locale.ROOT, "%.1f GiB", (double) byteCount / GIBIBYTE);
+  }
+}

@@ -1,0 +1,134 @@
+package org.mixvote.node.preflight;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.net.URI;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.List;
+import java.util.function.IntFunction;
+import java.util.stream.Collectors;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.mixvote.election.manifest.Timeouts;
+import org.mixvote.election.participant.Address;
+import org.mixvote.election.participant.AddressBook;
+import org.mixvote.election.participant.ReplicaAddresses;
+import org.mixvote.election.participant.Role;
+import org.mixvote.election.participant.TrusteeId;
+import org.mixvote.node.preflight.Finding.Verdict;
+
+class PreflightChecksTest {
+  private static final ResourceChecks REPLICA = new ResourceChecks(Role.REPLICA, 4_000_000, 47);
+
+  @ParameterizedTest
+  @CsvSource({
+    "200, 1, 12, 32, 131072, 512, ''",
+    "80, 1, 12, 32, 131072, 512, WARN disk",
+    "55, 1, 12, 32, 131072, 512, FAIL disk",
+    "200, 25, 12, 32, 131072, 512, WARN fsync",
+    "200, 1, 12, 16, 131072, 512, WARN memory",
+    "200, 1, 8, 32, 131072, 512, FAIL memory",
+    "200, 1, 12, 8, 131072, 512, FAIL memory",
+    "200, 1, 12, 32, 1024, 512, WARN open_files",
+    "200, 1, 12, 32, 131072, 256, WARN vectors"
+  })
+  void eachShortageHasItsFindingAndARemedy(
+      long diskGib,
+      double syncMillis,
+      long heapGib,
+      long memoryGib,
+      long openFileLimit,
+      int vectorBitCount,
+      String expectedProblem) {
+    List<Finding> problems =
+        REPLICA
+            .checkMachine(
+                new Machine(
+                    diskGib << 30,
+                    syncMillis,
+                    heapGib << 30,
+                    memoryGib << 30,
+                    openFileLimit,
+                    vectorBitCount))
+            .stream()
+            .filter(finding -> finding.verdict() != Verdict.PASS)
+            .toList();
+    assertThat(
+            problems.stream()
+                .map(finding -> finding.verdict() + " " + finding.check())
+                .collect(Collectors.joining()))
+        .isEqualTo(expectedProblem);
+    assertThat(problems).allMatch(finding -> finding.toText().contains("Remedy: "));
+  }
+
+  @Test
+  void mixersAndSmallElectionsNeedLess() {
+    Machine machine = new Machine(25L << 30, 1, 12L << 30, 32L << 30, 131_072, 512);
+    for (ResourceChecks checks :
+        List.of(
+            new ResourceChecks(Role.MIXER, 4_000_000, 47),
+            new ResourceChecks(Role.REPLICA, 100_000, 47))) {
+      assertThat(checks.checkMachine(machine)).map(Finding::verdict).containsOnly(Verdict.PASS);
+    }
+  }
+
+  @ParameterizedTest
+  @CsvSource({"200, PASS", "700, WARN", "1400, FAIL"})
+  void speedIsScaledToTheRollAndComparedWithTheLease(long sampleMs, Verdict expected) {
+    assertThat(
+            REPLICA
+                .checkSpeed(Duration.ofMillis(sampleMs), 100_000, Duration.ofSeconds(54))
+                .verdict())
+        .isEqualTo(expected);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"2000, PASS", "-2000, WARN", "5500, WARN", "-5500, FAIL", "6500, FAIL"})
+  void clockAllowsForTheTickIntervalAndIgnoresOneOutlier(long offsetMs, Verdict expected) {
+    assertThat(
+            ClockCheck.checkOffsets(List.of(offsetMs, 9_000_000L, offsetMs), Timeouts.DEFAULT)
+                .verdict())
+        .isEqualTo(expected);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"-1, 30, PASS", "-1, 11, WARN", "-9, -1, FAIL", "1, 30, FAIL"})
+  void certificateMustOutlastTheClose(int firstDay, int lastDay, Verdict expected) {
+    IntFunction<Instant> day = count -> Instant.EPOCH.plus(Duration.ofDays(count));
+    assertThat(
+            ListenerChecks.checkCertificate(
+                    day.apply(firstDay), day.apply(lastDay), day.apply(0), day.apply(10))
+                .verdict())
+        .isEqualTo(expected);
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "0.0.0.0:443, true, PASS",
+    "0.0.0.0:443, false, FAIL",
+    "127.0.0.1:80, false, PASS",
+    "127.0.0.1:1, false, FAIL",
+    "203.0.113.9:443, true, FAIL"
+  })
+  void listenersMustBeLocalDistinctAndEncryptedBeyondLoopback(
+      String publicListener, boolean hasCertificate, Verdict expected) throws IOException {
+    IntFunction<Address> loopback = port -> new Address("127.0.0.1", port);
+    ReplicaAddresses replica =
+        new ReplicaAddresses(
+            URI.create("https://example.org"),
+            Address.parse(publicListener),
+            loopback.apply(1),
+            loopback.apply(2),
+            loopback.apply(3));
+    assertThat(
+            ListenerChecks.checkListeners(
+                    new AddressBook(List.of(replica), List.of()),
+                    TrusteeId.ofReplica(0),
+                    hasCertificate)
+                .verdict())
+        .isEqualTo(expected);
+  }
+}
