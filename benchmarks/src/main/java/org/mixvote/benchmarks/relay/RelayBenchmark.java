@@ -15,9 +15,6 @@ import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 import org.mixvote.client.board.BoardConnection;
-import org.mixvote.client.relay.Announcements;
-import org.mixvote.client.relay.BlobRelay;
-import org.mixvote.client.relay.RelayStorage;
 import org.mixvote.crypto.records.RecordLayout;
 import org.mixvote.election.manifest.Manifest;
 import org.mixvote.election.participant.Address;
@@ -40,6 +37,9 @@ import org.mixvote.transport.VertxFactory;
 import org.mixvote.transport.http.HttpListener;
 import org.mixvote.transport.http.ListenerLimits;
 import org.mixvote.transport.http.Router;
+import org.mixvote.trustee.relay.Announcements;
+import org.mixvote.trustee.relay.BlobRelay;
+import org.mixvote.trustee.relay.RelayStorage;
 
 /**
  * Times the relay alone, on random blobs of a shuffle's size. The first lease warms up the JVM, and

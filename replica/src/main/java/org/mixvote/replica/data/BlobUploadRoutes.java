@@ -5,8 +5,6 @@ import java.util.concurrent.ExecutorService;
 import java.util.function.Supplier;
 import org.mixvote.board.blob.BlobStore;
 import org.mixvote.board.blob.UploadQuota;
-import org.mixvote.client.relay.RelayStorage;
-import org.mixvote.client.relay.TrusteeRequests;
 import org.mixvote.common.ByteWriter;
 import org.mixvote.common.Hash;
 import org.mixvote.common.VerificationException;
@@ -26,6 +24,8 @@ import org.mixvote.transport.http.RequestLimit;
 import org.mixvote.transport.http.Response;
 import org.mixvote.transport.http.RouteHandler;
 import org.mixvote.transport.http.Router;
+import org.mixvote.trustee.relay.RelayStorage;
+import org.mixvote.trustee.relay.TrusteeRequests;
 
 /**
  * Accepts blobs from trustees: a descriptor, then its chunks in any order, then a request for the

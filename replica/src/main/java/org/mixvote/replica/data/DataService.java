@@ -10,8 +10,6 @@ import java.util.function.Supplier;
 import org.mixvote.board.blob.BlobStore;
 import org.mixvote.board.blob.UploadQuota;
 import org.mixvote.client.board.BoardConnection;
-import org.mixvote.client.relay.Announcements;
-import org.mixvote.client.relay.BlobRelay;
 import org.mixvote.common.Hash;
 import org.mixvote.election.manifest.Manifest;
 import org.mixvote.election.manifest.Roll;
@@ -26,6 +24,8 @@ import org.mixvote.tlog.blob.BlobReference;
 import org.mixvote.tlog.blob.StoredBlob;
 import org.mixvote.tlog.checkpoint.CertifiedCheckpoint;
 import org.mixvote.transport.http.Router;
+import org.mixvote.trustee.relay.Announcements;
+import org.mixvote.trustee.relay.BlobRelay;
 
 /** A replica's bulk data: it serves the log, and stores, serves, replicates and repairs blobs. */
 public final class DataService implements ReplicaBlobs, AutoCloseable {

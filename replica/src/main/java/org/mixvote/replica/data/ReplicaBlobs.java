@@ -1,13 +1,13 @@
 package org.mixvote.replica.data;
 
 import java.util.concurrent.CompletableFuture;
-import org.mixvote.client.relay.Announcements;
 import org.mixvote.common.Hash;
 import org.mixvote.election.state.cascade.Lease;
 import org.mixvote.tlog.blob.Blob;
 import org.mixvote.tlog.blob.BlobReader;
 import org.mixvote.tlog.blob.BlobReference;
 import org.mixvote.tlog.blob.StoredBlob;
+import org.mixvote.trustee.relay.Announcements;
 
 /** The blob operations of a replica's own trustee. */
 public interface ReplicaBlobs {

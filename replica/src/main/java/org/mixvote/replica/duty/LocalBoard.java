@@ -4,7 +4,6 @@ import java.io.IOException;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
-import org.mixvote.client.relay.Announcements;
 import org.mixvote.common.Hash;
 import org.mixvote.common.VerificationException;
 import org.mixvote.election.entry.TrusteeEntry;
@@ -21,6 +20,7 @@ import org.mixvote.tlog.merkle.MerkleProofs;
 import org.mixvote.tlog.merkle.NodeReader;
 import org.mixvote.trustee.board.BoardView;
 import org.mixvote.trustee.board.TrusteeBoard;
+import org.mixvote.trustee.relay.Announcements;
 
 /** The board as a replica's own trustee reaches it: only uploads cross the network. */
 public final class LocalBoard implements TrusteeBoard {

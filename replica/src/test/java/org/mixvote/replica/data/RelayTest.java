@@ -22,8 +22,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.mixvote.board.blob.BlobStore;
-import org.mixvote.client.relay.BlobRelay;
-import org.mixvote.client.relay.RelayStorage;
 import org.mixvote.common.Hash;
 import org.mixvote.election.participant.TrusteeId;
 import org.mixvote.election.state.ElectionSnapshot;
@@ -45,6 +43,8 @@ import org.mixvote.transport.http.HttpStatusException;
 import org.mixvote.transport.http.Response;
 import org.mixvote.transport.http.RouteHandler;
 import org.mixvote.transport.http.Router;
+import org.mixvote.trustee.relay.BlobRelay;
+import org.mixvote.trustee.relay.RelayStorage;
 
 /** Distributes one lease's blobs among four replicas and five mixers, over loopback sockets. */
 @Timeout(180)

@@ -11,7 +11,6 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
-import org.mixvote.client.relay.Announcements;
 import org.mixvote.common.Hash;
 import org.mixvote.election.participant.TrusteeId;
 import org.mixvote.election.state.ElectionSnapshot;
@@ -26,6 +25,7 @@ import org.mixvote.tlog.blob.BlobReference;
 import org.mixvote.tlog.blob.StoredBlob;
 import org.mixvote.tlog.checkpoint.CertifiedCheckpoint;
 import org.mixvote.tlog.merkle.MerkleHash;
+import org.mixvote.trustee.relay.Announcements;
 
 /** A board without consensus: it certifies each valid entry at once, on a clock that tests set. */
 final class InMemoryBoard {

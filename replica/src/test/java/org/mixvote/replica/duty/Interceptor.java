@@ -10,7 +10,6 @@ import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.BooleanSupplier;
 import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
-import org.mixvote.client.relay.Announcements;
 import org.mixvote.common.Hash;
 import org.mixvote.crypto.decryption.AggregateDecryption;
 import org.mixvote.crypto.decryption.AggregateShare;
@@ -35,6 +34,7 @@ import org.mixvote.trustee.board.BoardView;
 import org.mixvote.trustee.board.TrusteeBoard;
 import org.mixvote.trustee.prover.ShuffleDraft;
 import org.mixvote.trustee.prover.TrusteeProver;
+import org.mixvote.trustee.relay.Announcements;
 
 /** Records what one trustee computes and sends, and applies the faults that a test sets. */
 final class Interceptor {

@@ -3,7 +3,6 @@ package org.mixvote.testkit.node;
 import java.io.IOException;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
-import org.mixvote.client.relay.Announcements;
 import org.mixvote.common.Hash;
 import org.mixvote.election.entry.TrusteeMessage;
 import org.mixvote.election.state.cascade.Lease;
@@ -13,6 +12,7 @@ import org.mixvote.tlog.blob.StoredBlob;
 import org.mixvote.tlog.checkpoint.CertifiedCheckpoint;
 import org.mixvote.trustee.board.BoardView;
 import org.mixvote.trustee.board.TrusteeBoard;
+import org.mixvote.trustee.relay.Announcements;
 
 /** The base of a node's board decorators. */
 abstract class ForwardingBoard implements TrusteeBoard {

@@ -6,7 +6,6 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
-import org.mixvote.client.relay.StripePlan;
 import org.mixvote.election.entry.DealMessage;
 import org.mixvote.election.entry.DecryptionShareMessage;
 import org.mixvote.election.entry.ResultMessage;
@@ -23,6 +22,7 @@ import org.mixvote.tlog.blob.BlobDescriptor;
 import org.mixvote.tlog.blob.StoredBlob;
 import org.mixvote.trustee.board.BoardView;
 import org.mixvote.trustee.board.TrusteeBoard;
+import org.mixvote.trustee.relay.StripePlan;
 
 /** Blocks at each {@link Trigger} until the harness has fired the faults that are due there. */
 final class TriggeringBoard extends ForwardingBoard {

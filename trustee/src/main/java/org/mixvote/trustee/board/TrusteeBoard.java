@@ -2,7 +2,6 @@ package org.mixvote.trustee.board;
 
 import java.io.IOException;
 import java.util.concurrent.CompletableFuture;
-import org.mixvote.client.relay.Announcements;
 import org.mixvote.common.Hash;
 import org.mixvote.election.entry.TrusteeMessage;
 import org.mixvote.election.state.cascade.Lease;
@@ -10,6 +9,7 @@ import org.mixvote.tlog.blob.Blob;
 import org.mixvote.tlog.blob.BlobReader;
 import org.mixvote.tlog.blob.StoredBlob;
 import org.mixvote.tlog.checkpoint.CertifiedCheckpoint;
+import org.mixvote.trustee.relay.Announcements;
 
 /**
  * A trustee's only access to the board. Implementations are thread-safe. The trustee retries after

@@ -8,7 +8,6 @@ import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
-import org.mixvote.client.relay.Announcements;
 import org.mixvote.common.VerificationException;
 import org.mixvote.election.participant.TrusteeId;
 import org.mixvote.election.state.ElectionSnapshot;
@@ -20,6 +19,7 @@ import org.mixvote.election.verification.AnnouncedShuffle;
 import org.mixvote.math.Parallelism;
 import org.mixvote.tlog.blob.BlobReference;
 import org.mixvote.trustee.board.TrusteeBoard;
+import org.mixvote.trustee.relay.Announcements;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 

@@ -4,8 +4,6 @@ import io.vertx.core.Vertx;
 import java.io.IOException;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
-import org.mixvote.client.relay.BlobRelay;
-import org.mixvote.client.relay.RelayStorage;
 import org.mixvote.transport.Futures;
 import org.mixvote.transport.VertxFactory;
 import org.mixvote.transport.http.Router;
@@ -15,6 +13,8 @@ import org.mixvote.trustee.TrusteeOptions;
 import org.mixvote.trustee.node.AdminExtension;
 import org.mixvote.trustee.node.ResourceStack;
 import org.mixvote.trustee.node.TrusteeNode;
+import org.mixvote.trustee.relay.BlobRelay;
+import org.mixvote.trustee.relay.RelayStorage;
 
 /** A running mixer: a trustee, its connections to the replicas, and its listeners. */
 public final class Mixer implements AutoCloseable {

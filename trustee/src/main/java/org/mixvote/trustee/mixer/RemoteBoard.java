@@ -6,8 +6,6 @@ import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import org.mixvote.client.board.BoardConnection;
 import org.mixvote.client.board.LogFollower;
-import org.mixvote.client.relay.Announcements;
-import org.mixvote.client.relay.BlobRelay;
 import org.mixvote.common.Hash;
 import org.mixvote.election.entry.TrusteeEntry;
 import org.mixvote.election.entry.TrusteeMessage;
@@ -21,6 +19,8 @@ import org.mixvote.tlog.checkpoint.CertifiedCheckpoint;
 import org.mixvote.trustee.board.BoardView;
 import org.mixvote.trustee.board.TrusteeBoard;
 import org.mixvote.trustee.board.ViewFeed;
+import org.mixvote.trustee.relay.Announcements;
+import org.mixvote.trustee.relay.BlobRelay;
 
 /** The board as a mixer reaches it: through the replicas' node listeners, trusting none of them. */
 final class RemoteBoard implements TrusteeBoard, AutoCloseable {

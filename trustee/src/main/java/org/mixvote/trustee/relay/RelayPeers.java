@@ -1,4 +1,4 @@
-package org.mixvote.client.relay;
+package org.mixvote.trustee.relay;
 
 import io.vertx.core.Vertx;
 import io.vertx.core.http.HttpClientOptions;

@@ -1,4 +1,4 @@
-package org.mixvote.client.relay;
+package org.mixvote.trustee.relay;
 
 import java.io.IOException;
 import java.io.InterruptedIOException;

@@ -1,4 +1,4 @@
-package org.mixvote.client.relay;
+package org.mixvote.trustee.relay;
 
 import org.mixvote.election.manifest.Manifest;
 import org.mixvote.election.participant.TrusteeId;
