@@ -1,7 +1,7 @@
 /** Embeds all answers in one point. An answer is BLANK, or the choice's index plus 1. */
 import { requireCheck } from "./encoding";
 import { type Point, POINT_BYTE_COUNT, tryDecodePoint } from "./group";
-import type { Question } from "./manifest";
+import type { Election, Question } from "./manifest";
 
 export const BLANK = 0;
 const PREFIX = [2, 1];
@@ -33,13 +33,25 @@ export function encodeAnswers(questions: Question[], answers: number[]): Point {
   throw new Error("no counter embeds the answers in a curve point");
 }
 
+/** Any other counter would mark the ballot among the published plaintexts. */
+function hasFirstCounter(plaintext: Uint8Array): boolean {
+  const bytes = Uint8Array.from(plaintext);
+  for (let counter = 0; counter < plaintext[COUNTER_OFFSET]!; counter++) {
+    bytes[COUNTER_OFFSET] = counter;
+    if (tryDecodePoint(bytes)) return false;
+  }
+  return true;
+}
+
 /** Returns undefined if the encoded point `plaintext` is an invalid ballot. */
-export function decodeAnswers(questions: Question[], plaintext: Uint8Array): number[] | undefined {
+export function decodeAnswers(election: Election, plaintext: Uint8Array): number[] | undefined {
+  const { questions } = election.manifest;
   const paddingOffset = PREFIX.length + questions.length;
   const answers = [...plaintext.subarray(PREFIX.length, paddingOffset)];
   const isValid =
     PREFIX.every((byte, index) => plaintext[index] === byte) &&
     areValidAnswers(questions, answers) &&
-    plaintext.subarray(paddingOffset, COUNTER_OFFSET).every((byte) => byte === 0);
+    plaintext.subarray(paddingOffset, COUNTER_OFFSET).every((byte) => byte === 0) &&
+    (!election.rules.isFirstCounterRequired || hasFirstCounter(plaintext));
   return isValid ? answers : undefined;
 }

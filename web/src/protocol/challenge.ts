@@ -50,7 +50,7 @@ export function openDraft({ election, electionKey }: BallotContext, draft: Ballo
     "the randomness is not that of the ciphertext",
   );
   const plaintext = readPoint(reader).subtract(electionKey.multiplyUnsafe(draft.randomness));
-  const answers = decodeAnswers(election.manifest.questions, encodePoint(plaintext));
+  const answers = decodeAnswers(election, encodePoint(plaintext));
   requireCheck(answers, "challenge.plaintext", "the ciphertext holds no valid answers");
   return answers;
 }

@@ -1,4 +1,5 @@
 import { computeHash, decodeUtf8, equalBytes, hex, requireCheck } from "./encoding";
+import { deriveRules, type ElectionRules, type RuleSource } from "./rules";
 
 /** Plain text by language tag. */
 export type LocalizedText = Record<string, string>;
@@ -15,8 +16,7 @@ export interface Identity {
 }
 
 /** The keys of manifest.json that a voter's client reads. */
-export interface Manifest {
-  format_version: number;
+export interface Manifest extends RuleSource {
   nonce: string;
   rehearsal: boolean;
   title: LocalizedText;
@@ -31,6 +31,7 @@ export interface Manifest {
 export interface Election {
   id: Uint8Array;
   manifest: Manifest;
+  rules: ElectionRules;
   replicaKeys: Uint8Array[];
   /** 2f + 1 */
   quorumSize: number;
@@ -51,15 +52,11 @@ export function requirePinnedId(manifestBytes: Uint8Array, pinnedId: Uint8Array)
 export function decodeElection(manifestBytes: Uint8Array, pinnedId: Uint8Array): Election {
   requirePinnedId(manifestBytes, pinnedId);
   const manifest = JSON.parse(decodeUtf8(manifestBytes)) as Manifest;
-  requireCheck(
-    manifest.format_version === 1,
-    "manifest.version",
-    `format_version is ${manifest.format_version}, expected 1`,
-  );
   const faultCount = Math.floor((manifest.replicas.length - 1) / 3);
   return {
     id: pinnedId,
     manifest,
+    rules: deriveRules(manifest, faultCount),
     replicaKeys: manifest.replicas.map((replica) => hex.decode(replica.signing_key)),
     quorumSize: 2 * faultCount + 1,
     weakQuorumSize: faultCount + 1,

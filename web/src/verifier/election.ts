@@ -153,9 +153,15 @@ export function verifyManifest(bytes: Uint8Array, pinnedId: Uint8Array): Electio
     tryParseEpochNanoseconds(opening_time)! < tryParseEpochNanoseconds(closing_time)!,
     `opening_time ${opening_time} is not before closing_time ${closing_time}`,
   );
+  const election = decodeElection(bytes, pinnedId);
+  const { keyDeadline, minimumTickGapMs } = election.rules;
   requireContent(
-    timeouts.maximum_tick_gap_ms >= timeouts.tick_interval_ms,
-    `maximum_tick_gap_ms ${timeouts.maximum_tick_gap_ms} is below tick_interval_ms`,
+    tryParseEpochNanoseconds(keyDeadline)! <= tryParseEpochNanoseconds(opening_time)!,
+    `key_deadline ${keyDeadline} is after opening_time ${opening_time}`,
+  );
+  requireContent(
+    timeouts.maximum_tick_gap_ms >= minimumTickGapMs,
+    `maximum_tick_gap_ms ${timeouts.maximum_tick_gap_ms} is below ${minimumTickGapMs}`,
   );
   verifyKeys(manifest);
   verifyRollSignatures(manifest);
@@ -163,5 +169,5 @@ export function verifyManifest(bytes: Uint8Array, pinnedId: Uint8Array): Electio
     mixer: buildCommittee(pinnedId, manifest, "mixer"),
     replica: buildCommittee(pinnedId, manifest, "replica"),
   };
-  return { ...decodeElection(bytes, pinnedId), manifest, committees };
+  return { ...election, manifest, committees };
 }

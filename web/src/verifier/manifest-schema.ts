@@ -97,7 +97,7 @@ function defineCommittee(role: string) {
 
 /** Parsing drops unknown keys and gives the others this order, which is the canonical one. */
 const MANIFEST = v.object({
-  format_version: v.literal(1),
+  format_version: COUNT,
   nonce: defineHex(32),
   rehearsal: v.boolean(),
   title: TEXT,
@@ -125,6 +125,7 @@ const MANIFEST = v.object({
     lease_microseconds_per_ballot: defineInteger(0, 1_000_000),
     grace_ms: TIMEOUT,
   }),
+  rules: v.exactOptional(v.object({ key_deadline: OFFSET_TIME, suspension_window_ms: TIMEOUT })),
   replicas: defineIdentities("replica", 31),
   mixers: defineIdentities("mixer", 400),
   registrars: defineIdentities("registrar", 8),

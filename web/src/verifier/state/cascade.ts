@@ -214,8 +214,7 @@ export class Cascade {
     const baseMs =
       timeouts.lease_base_ms +
       Math.ceil((this.ballotCount * timeouts.lease_microseconds_per_ballot) / 1000) +
-      this.election.weakQuorumSize * timeouts.censorship_timeout_ms +
-      timeouts.clock_skew_ms;
+      this.election.rules.leaseMarginMs;
     return baseMs * 2 ** Math.min(this.getAttempt(holder) - 1, MAXIMUM_LEASE_DOUBLING_COUNT);
   }
 }

@@ -3,7 +3,7 @@ import { isDeepStrictEqual } from "node:util";
 import { concatBytes, hex, requireCheck } from "../../protocol/encoding";
 import { decodeAnswers } from "../../protocol/answers";
 import { encodePoint, POINT_BYTE_COUNT } from "../../protocol/group";
-import type { Question } from "../../protocol/manifest";
+import type { Election } from "../../protocol/manifest";
 import { readBlob } from "../board/blobs";
 import type { Trustee } from "../election";
 import type { AuthoredProof } from "../proofs/decryption";
@@ -102,14 +102,12 @@ async function verifyPlaintexts(context: CountingContext): Promise<Uint8Array> {
   return concatBytes(...provenShards.values());
 }
 
-function countAnswers(questions: Question[], plaintexts: Uint8Array): Totals {
+function countAnswers(election: Election, plaintexts: Uint8Array): Totals {
+  const { questions } = election.manifest;
   const counts = questions.map(({ choices }) => [0, ...choices.map(() => 0)]);
   let invalidCount = 0;
   for (let offset = 0; offset < plaintexts.length; offset += POINT_BYTE_COUNT) {
-    const answers = decodeAnswers(
-      questions,
-      plaintexts.subarray(offset, offset + POINT_BYTE_COUNT),
-    );
+    const answers = decodeAnswers(election, plaintexts.subarray(offset, offset + POINT_BYTE_COUNT));
     if (answers) answers.forEach((answer, index) => counts[index]![answer]!++);
     else invalidCount++;
   }
@@ -134,10 +132,7 @@ export async function verifyCounting(
     verificationKeys: computeVerificationKeys(transcript.state),
   };
   await evaluateAccusations(context);
-  const totals = countAnswers(
-    context.state.election.manifest.questions,
-    await verifyPlaintexts(context),
-  );
+  const totals = countAnswers(context.state.election, await verifyPlaintexts(context));
   const describeMismatch = (stated?: Totals) =>
     `the result states ${JSON.stringify(stated)}, the plaintexts give ${JSON.stringify(totals)}`;
   const { certifiedTotals, results } = decryption;

@@ -2,14 +2,16 @@ package org.mixvote.administration.draft;
 
 import java.time.OffsetDateTime;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 import org.mixvote.common.Hash;
 import org.mixvote.common.VerificationException;
-import org.mixvote.election.json.Json;
+import org.mixvote.election.manifest.ElectionRules;
 import org.mixvote.election.manifest.LocalizedText;
 import org.mixvote.election.manifest.Manifest;
 import org.mixvote.election.manifest.ManifestBuilder;
 import org.mixvote.election.manifest.Question;
 import org.mixvote.election.manifest.Roll;
+import org.mixvote.election.manifest.RuleSettings;
 import org.mixvote.election.manifest.Timeouts;
 import org.mixvote.election.participant.Identity;
 import org.mixvote.election.participant.KeyFile;
@@ -27,9 +29,12 @@ public record ElectionDraft(
     int rollSize,
     Rules rules,
     Participants participants) {
-  public static final int FORMAT_VERSION = 1;
 
-  /** When and how ballots are accepted and counted. */
+  /**
+   * When and how ballots are accepted and counted.
+   *
+   * @param settings absent in a draft of version 1, which yields a manifest of version 1
+   */
   public record Rules(
       OffsetDateTime openingTime,
       OffsetDateTime closingTime,
@@ -37,14 +42,15 @@ public record ElectionDraft(
       long revoteIntervalMs,
       int minimumBallotCount,
       boolean rehearsal,
-      Timeouts timeouts) {}
+      Timeouts timeouts,
+      @Nullable RuleSettings settings) {}
 
   /** The public identities of each role, in index order. */
   public record Participants(
       List<Identity> replicas, List<Identity> mixers, List<Identity> registrars) {}
 
   public ElectionDraft {
-    Json.requireFormatVersion(formatVersion, FORMAT_VERSION);
+    ElectionRules.requireFormatVersion(formatVersion, rules.settings());
     createBuilder(nonce, title, questions, rules, participants).validateDraft(rollSize);
   }
 
@@ -57,13 +63,20 @@ public record ElectionDraft(
       Participants participants) {
     Hash nonce = Hash.generateNonce();
     return new ElectionDraft(
-        FORMAT_VERSION, nonce, title, questions, rollSize, rules, participants);
+        ElectionRules.getFormatVersion(rules.settings()),
+        nonce,
+        title,
+        questions,
+        rollSize,
+        rules,
+        participants);
   }
 
   /** Returns the draft that {@code manifest} completes. */
   public static ElectionDraft from(Manifest manifest) {
+    RuleSettings settings = manifest.getRuleSettings().orElse(null);
     return new ElectionDraft(
-        FORMAT_VERSION,
+        ElectionRules.getFormatVersion(settings),
         manifest.getNonce(),
         manifest.getTitle(),
         manifest.getQuestions(),
@@ -75,7 +88,8 @@ public record ElectionDraft(
             manifest.getRevoteIntervalMs(),
             manifest.getMinimumBallotCount(),
             manifest.isRehearsal(),
-            manifest.getTimeouts()),
+            manifest.getTimeouts(),
+            settings),
         new Participants(manifest.getReplicas(), manifest.getMixers(), manifest.getRegistrars()));
   }
 
@@ -118,6 +132,7 @@ public record ElectionDraft(
         .setMinimumBallotCount(rules.minimumBallotCount())
         .setRehearsal(rules.rehearsal())
         .setTimeouts(rules.timeouts())
+        .setRuleSettings(rules.settings())
         .setReplicas(participants.replicas())
         .setMixers(participants.mixers())
         .setRegistrars(participants.registrars());

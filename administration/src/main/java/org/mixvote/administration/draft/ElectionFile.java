@@ -6,6 +6,7 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.InvalidPathException;
 import java.nio.file.Path;
+import java.time.OffsetDateTime;
 import java.time.ZoneId;
 import java.time.ZonedDateTime;
 import java.util.List;
@@ -18,6 +19,7 @@ import org.mixvote.election.manifest.Choice;
 import org.mixvote.election.manifest.LocalizedText;
 import org.mixvote.election.manifest.ManifestBuilder;
 import org.mixvote.election.manifest.Question;
+import org.mixvote.election.manifest.RuleSettings;
 import org.mixvote.election.manifest.Timeouts;
 import org.mixvote.election.participant.Identity;
 
@@ -37,6 +39,8 @@ public record ElectionFile(ElectionDraft draft, ZoneId openingZone, ZoneId closi
           "revote_interval_ms",
           "minimum_ballot_count",
           "rehearsal",
+          "key_deadline",
+          "suspension_window_ms",
           "questions",
           "timeouts");
 
@@ -76,6 +80,7 @@ public record ElectionFile(ElectionDraft draft, ZoneId openingZone, ZoneId closi
 
   private static ElectionDraft.Rules parseRules(
       Document root, ZonedDateTime openingTime, ZonedDateTime closingTime) {
+    boolean isRehearsal = root.findField("rehearsal").map(Document::toBoolean).orElse(false);
     return new ElectionDraft.Rules(
         openingTime.toOffsetDateTime(),
         closingTime.toOffsetDateTime(),
@@ -86,8 +91,24 @@ public record ElectionFile(ElectionDraft draft, ZoneId openingZone, ZoneId closi
         root.findField("minimum_ballot_count")
             .map(value -> value.toInteger(0, Integer.MAX_VALUE))
             .orElse(ManifestBuilder.DEFAULT_MINIMUM_BALLOT_COUNT),
-        root.findField("rehearsal").map(Document::toBoolean).orElse(false),
-        root.findField("timeouts").map(ElectionFile::parseTimeouts).orElse(Timeouts.DEFAULT));
+        isRehearsal,
+        root.findField("timeouts").map(ElectionFile::parseTimeouts).orElse(Timeouts.DEFAULT),
+        parseRuleSettings(root, openingTime.toOffsetDateTime(), isRehearsal));
+  }
+
+  private static RuleSettings parseRuleSettings(
+      Document root, OffsetDateTime openingTime, boolean isRehearsal) {
+    RuleSettings defaults =
+        isRehearsal
+            ? RuleSettings.createForRehearsal(openingTime)
+            : RuleSettings.createDefault(openingTime);
+    return new RuleSettings(
+        root.findField("key_deadline")
+            .map(value -> parseTime(value).toOffsetDateTime())
+            .orElse(defaults.keyDeadline()),
+        root.findField("suspension_window_ms")
+            .map(value -> (long) value.toInteger(0, Integer.MAX_VALUE))
+            .orElse(defaults.suspensionWindowMs()));
   }
 
   private static Timeouts parseTimeouts(Document overrides) {
@@ -99,7 +120,10 @@ public record ElectionFile(ElectionDraft draft, ZoneId openingZone, ZoneId closi
           .findField(key)
           .ifPresent(value -> timeouts.put(key, value.toInteger(0, Integer.MAX_VALUE)));
     }
-    return Json.decode(Json.encode(timeouts), Timeouts.class);
+    Timeouts parsed = Json.decode(Json.encode(timeouts), Timeouts.class);
+    return overrides.findField("maximum_tick_gap_ms").isPresent()
+        ? parsed
+        : parsed.withMinimumTickGap();
   }
 
   private static Question parseQuestion(Document question) {

@@ -1,8 +1,11 @@
 package org.mixvote.crypto.ballot;
 
+import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import org.mixvote.math.Point;
 
 /**
@@ -10,9 +13,10 @@ import org.mixvote.math.Point;
  * plus 1.
  *
  * <p>The compressed point is {@code 0x02}, the version, 30 answer bytes padded with zeros, and a
- * counter that makes the x coordinate valid.
+ * counter: the first that makes the x coordinate valid. Any other would mark the ballot among the
+ * published plaintexts.
  */
-public record AnswerCodec(List<Integer> choiceCounts) {
+public final class AnswerCodec {
   public static final int BLANK = 0;
   public static final int MAXIMUM_QUESTION_COUNT = 30;
   public static final int MAXIMUM_CHOICE_COUNT = 255;
@@ -22,14 +26,31 @@ public record AnswerCodec(List<Integer> choiceCounts) {
   private static final int ANSWERS_OFFSET = 2;
   private static final int COUNTER_OFFSET = ANSWERS_OFFSET + MAXIMUM_QUESTION_COUNT;
 
-  public AnswerCodec {
-    choiceCounts = List.copyOf(choiceCounts);
+  private static final int MAXIMUM_CACHE_SIZE = 1 << 16;
+
+  private final List<Integer> choiceCounts;
+  private final boolean isFirstCounterRequired;
+
+  /** Encodings known to have the first counter. It saves a square root for most ballots. */
+  private final Set<ByteBuffer> canonicalEncodings = ConcurrentHashMap.newKeySet();
+
+  public AnswerCodec(List<Integer> choiceCounts) {
+    this(choiceCounts, /* isFirstCounterRequired= */ true);
+  }
+
+  public AnswerCodec(List<Integer> choiceCounts, boolean isFirstCounterRequired) {
+    this.choiceCounts = List.copyOf(choiceCounts);
+    this.isFirstCounterRequired = isFirstCounterRequired;
     if (choiceCounts.isEmpty()
         || choiceCounts.size() > MAXIMUM_QUESTION_COUNT
         || choiceCounts.stream().anyMatch(count -> count < 1 || count > MAXIMUM_CHOICE_COUNT)) {
       throw new IllegalArgumentException(
           "choiceCounts " + choiceCounts + " must have 1 to 30 values, each from 1 to 255");
     }
+  }
+
+  public List<Integer> choiceCounts() {
+    return choiceCounts;
   }
 
   public Point encode(List<Integer> answers) {
@@ -59,7 +80,7 @@ public record AnswerCodec(List<Integer> choiceCounts) {
   }
 
   /**
-   * Reads the compressed point at {@code offset} into {@code answers}, without allocation.
+   * Reads the compressed point at {@code offset} into {@code answers}.
    *
    * @return false if the point embeds no valid answers; {@code answers} is then undefined
    */
@@ -77,6 +98,27 @@ public record AnswerCodec(List<Integer> choiceCounts) {
       if (compressedPoints[offset + index] != 0) {
         return false;
       }
+    }
+    return !isFirstCounterRequired || hasFirstCounter(compressedPoints, offset);
+  }
+
+  private boolean hasFirstCounter(byte[] compressedPoints, int offset) {
+    int counter = compressedPoints[offset + COUNTER_OFFSET] & 0xff;
+    if (counter == 0
+        || canonicalEncodings.contains(
+            ByteBuffer.wrap(compressedPoints, offset, Point.BYTE_COUNT))) {
+      return true;
+    }
+    byte[] encoding = Arrays.copyOfRange(compressedPoints, offset, offset + Point.BYTE_COUNT);
+    for (int smallerCounter = 0; smallerCounter < counter; smallerCounter++) {
+      encoding[COUNTER_OFFSET] = (byte) smallerCounter;
+      if (Point.tryDecode(encoding).isPresent()) {
+        return false;
+      }
+    }
+    if (canonicalEncodings.size() < MAXIMUM_CACHE_SIZE) {
+      encoding[COUNTER_OFFSET] = (byte) counter;
+      canonicalEncodings.add(ByteBuffer.wrap(encoding));
     }
     return true;
   }

@@ -3,6 +3,7 @@ package org.mixvote.crypto.ballot;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import net.jqwik.api.ForAll;
@@ -10,7 +11,9 @@ import net.jqwik.api.Property;
 import net.jqwik.api.constraints.IntRange;
 import net.jqwik.api.constraints.Size;
 import org.junit.jupiter.api.Test;
+import org.mixvote.crypto.elgamal.Ciphertext;
 import org.mixvote.math.Point;
+import org.mixvote.math.Scalar;
 
 class AnswerCodecTest {
   @Property(seed = "1", tries = 100)
@@ -32,5 +35,45 @@ class AnswerCodecTest {
     assertThat(codec.decode(codec.encode(List.of(1)).negate())).isEmpty();
     assertThat(codec.decode(Point.IDENTITY)).isEmpty();
     assertThatThrownBy(() -> codec.encode(List.of(3))).hasMessageContaining("question 0");
+  }
+
+  @Property(seed = "2", tries = 10)
+  void onlyTheFirstCounterDecodes(@ForAll @IntRange(max = 255) int answer) {
+    var codec = new AnswerCodec(List.of(255));
+    var lenientCodec = new AnswerCodec(List.of(255), /* isFirstCounterRequired= */ false);
+    List<Point> plaintexts = listEmbeddings(codec.encode(List.of(answer)));
+
+    assertThat(plaintexts)
+        .hasSizeGreaterThan(64)
+        .allSatisfy(
+            plaintext -> assertThat(lenientCodec.decode(plaintext)).contains(List.of(answer)));
+    // The second pass reads the cache.
+    for (int pass = 0; pass < 2; pass++) {
+      assertThat(plaintexts)
+          .filteredOn(plaintext -> codec.decode(plaintext).isPresent())
+          .containsExactly(codec.encode(List.of(answer)));
+    }
+  }
+
+  @Test
+  void markedBallotFailsTheSecondDeviceTest() {
+    var codec = new AnswerCodec(List.of(2));
+    Point marked = listEmbeddings(codec.encode(List.of(1))).get(1);
+    var opening =
+        new BallotOpening(Ciphertext.encrypt(marked, Point.GENERATOR, Scalar.of(7)), Scalar.of(7));
+
+    assertThatThrownBy(() -> opening.decryptAnswers(Point.GENERATOR, codec))
+        .hasMessageStartingWith("challenge.plaintext");
+  }
+
+  /** Returns the points that differ from {@code plaintext} at most in the counter, ascending. */
+  private static List<Point> listEmbeddings(Point plaintext) {
+    List<Point> points = new ArrayList<>();
+    byte[] encoding = plaintext.toBytes();
+    for (int counter = 0; counter <= 0xff; counter++) {
+      encoding[Point.BYTE_COUNT - 1] = (byte) counter;
+      Point.tryDecode(encoding).ifPresent(points::add);
+    }
+    return points;
   }
 }

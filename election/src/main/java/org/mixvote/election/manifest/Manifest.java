@@ -37,6 +37,7 @@ public final class Manifest {
   private final ManifestDocument document;
   private final byte[] bytes;
   private final LogIdentity logIdentity;
+  private final ElectionRules rules;
   private final AnswerCodec answerCodec;
 
   Manifest(ManifestDocument document) {
@@ -48,9 +49,11 @@ public final class Manifest {
     logIdentity =
         new LogIdentity(
             Hash.compute(bytes), document.replicas().stream().map(Identity::signingKey).toList());
+    rules = ElectionRules.from(document);
     answerCodec =
         new AnswerCodec(
-            document.questions().stream().map(question -> question.choices().size()).toList());
+            document.questions().stream().map(question -> question.choices().size()).toList(),
+            rules.isFirstCounterRequired());
   }
 
   public static ManifestBuilder builder() {
@@ -145,6 +148,20 @@ public final class Manifest {
 
   public Timeouts getTimeouts() {
     return document.timeouts();
+  }
+
+  public ElectionRules getRules() {
+    return rules;
+  }
+
+  /** Returns the settings as written, for a draft or a preview. Rules use {@link #getRules}. */
+  public Optional<RuleSettings> getRuleSettings() {
+    return Optional.ofNullable(document.rules());
+  }
+
+  /** Returns the duration of a trustee's first lease for {@code ballotCount} ballots. */
+  public long computeLeaseDurationMs(int ballotCount) {
+    return getTimeouts().computeStepDurationMs(ballotCount) + rules.leaseMarginMs();
   }
 
   public int getRollSize() {

@@ -29,6 +29,8 @@ public final class ManifestBuilder {
   private int minimumBallotCount = DEFAULT_MINIMUM_BALLOT_COUNT;
   private boolean rehearsal;
   private Timeouts timeouts = Timeouts.DEFAULT;
+  private @Nullable RuleSettings ruleSettings;
+  private boolean hasDefaultRuleSettings = true;
 
   ManifestBuilder() {}
 
@@ -105,6 +107,13 @@ public final class ManifestBuilder {
     return this;
   }
 
+  /** Replaces {@link RuleSettings#createDefault}. Null selects version 1, for a stored draft. */
+  public ManifestBuilder setRuleSettings(@Nullable RuleSettings ruleSettings) {
+    this.ruleSettings = ruleSettings;
+    hasDefaultRuleSettings = false;
+    return this;
+  }
+
   /**
    * Validates the settings and returns the manifest.
    *
@@ -122,18 +131,22 @@ public final class ManifestBuilder {
   }
 
   private ManifestDocument createDocument(ManifestDocument.SignedRoll signedRoll) {
+    OffsetDateTime opening = requireSetting("opening_time", openingTime);
+    RuleSettings settings =
+        hasDefaultRuleSettings ? RuleSettings.createDefault(opening) : ruleSettings;
     return new ManifestDocument(
-        ManifestDocument.FORMAT_VERSION,
+        ElectionRules.getFormatVersion(settings),
         requireSetting("nonce", nonce),
         rehearsal,
         requireSetting("title", title),
         questions,
-        requireSetting("opening_time", openingTime),
+        opening,
         requireSetting("closing_time", closingTime),
         revotingAllowed,
         revoteIntervalMs,
         minimumBallotCount,
         timeouts,
+        settings,
         replicas,
         mixers,
         registrars,

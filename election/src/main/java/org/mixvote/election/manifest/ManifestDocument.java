@@ -7,17 +7,21 @@ import java.time.OffsetDateTime;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import org.mixvote.common.Hash;
 import org.mixvote.common.MalformedDataException;
 import org.mixvote.crypto.ballot.AnswerCodec;
-import org.mixvote.election.json.Json;
 import org.mixvote.election.participant.Identity;
 import org.mixvote.election.participant.Role;
 import org.mixvote.math.Point;
 import org.mixvote.tlog.blob.BlobReference;
 import org.mixvote.tlog.key.Signature;
 
-/** The JSON structure of a manifest. The order of the components is part of the format. */
+/**
+ * The JSON structure of a manifest. The order of the components is part of the format.
+ *
+ * @param rules absent in version 1
+ */
 record ManifestDocument(
     int formatVersion,
     Hash nonce,
@@ -30,13 +34,13 @@ record ManifestDocument(
     long revoteIntervalMs,
     int minimumBallotCount,
     Timeouts timeouts,
+    @Nullable RuleSettings rules,
     List<Identity> replicas,
     List<Identity> mixers,
     List<Identity> registrars,
     Committee replicaCommittee,
     Committee mixerCommittee,
     SignedRoll roll) {
-  static final int FORMAT_VERSION = 1;
 
   private static final long MAXIMUM_REVOTE_INTERVAL_MS = 24L * 60 * 60 * 1000;
 
@@ -47,7 +51,7 @@ record ManifestDocument(
   }
 
   ManifestDocument {
-    Json.requireFormatVersion(formatVersion, FORMAT_VERSION);
+    ElectionRules.requireFormatVersion(formatVersion, rules);
   }
 
   /** Checks every rule that the components' own types do not, except the roll's signatures. */
@@ -57,6 +61,9 @@ record ManifestDocument(
     requireRange("revote_interval_ms", revoteIntervalMs, 0, MAXIMUM_REVOTE_INTERVAL_MS);
     requireRange("minimum_ballot_count", minimumBallotCount, 1, Roll.MAXIMUM_SIZE);
     validateTimes();
+    if (rules != null) {
+      rules.validateAgainst(this);
+    }
     validateParticipants();
     requireCommittee(replicaCommittee, Committee.ofReplicas(replicas.size()));
     requireCommittee(mixerCommittee, Committee.ofMixers(mixers.size()));

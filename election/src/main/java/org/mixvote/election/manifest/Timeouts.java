@@ -25,10 +25,10 @@ public record Timeouts(
     long leaseBaseMs,
     long leaseMicrosecondsPerBallot,
     long graceMs) {
-  private static final long MAXIMUM_MS = 7L * 24 * 60 * 60 * 1000;
+  static final long MAXIMUM_MS = 7L * 24 * 60 * 60 * 1000;
 
   public static final Timeouts DEFAULT =
-      new Timeouts(500, 4000, 5000, 1000, 3000, 600_000, 5000, 8, 30_000);
+      new Timeouts(500, 4000, 5000, 1000, 13_000, 600_000, 5000, 8, 30_000);
 
   public Timeouts {
     requireRange("round_timeout_ms", roundTimeoutMs, 1, MAXIMUM_MS);
@@ -54,13 +54,39 @@ public record Timeouts(
     return withElectionTimeouts(ceremonyTimeoutMs, leaseBaseMs, value);
   }
 
+  /** Returns these timeouts with the smallest {@code maximumTickGapMs} that the others allow. */
+  public Timeouts withMinimumTickGap() {
+    return new Timeouts(
+        roundTimeoutMs,
+        censorshipTimeoutMs,
+        clockSkewMs,
+        tickIntervalMs,
+        computeLeaderTickGapMs(),
+        ceremonyTimeoutMs,
+        leaseBaseMs,
+        leaseMicrosecondsPerBallot,
+        graceMs);
+  }
+
   /**
-   * Returns the duration of a trustee's first lease: the time for the step, plus a margin that
-   * {@code faultCount} Byzantine leaders cannot exhaust by censoring or by advancing the clock.
+   * Returns the longest gap between the ticks of a leader that stays in office: it crosses the skew
+   * in both directions, and proposes as round 0 expires. A lower cap lets it slow the uptime.
    */
-  public long computeLeaseDurationMs(int ballotCount, int faultCount) {
-    long stepMs = leaseBaseMs + Math.ceilDiv(leaseMicrosecondsPerBallot * ballotCount, 1000);
-    return stepMs + (faultCount + 1L) * censorshipTimeoutMs + clockSkewMs;
+  long computeLeaderTickGapMs() {
+    return 2 * clockSkewMs + tickIntervalMs + Math.max(roundTimeoutMs, censorshipTimeoutMs / 2);
+  }
+
+  /**
+   * Returns a bound on the gap between ticks that {@code faultCount} replicas can cause: they cross
+   * the skew in both directions, and delay each of the two blocks until an honest leader's round.
+   */
+  long computeCoalitionTickGapMs(int faultCount) {
+    long longestRoundMs = Math.max(roundTimeoutMs, censorshipTimeoutMs);
+    return 2 * (clockSkewMs + tickIntervalMs + (faultCount + 1L) * longestRoundMs);
+  }
+
+  long computeStepDurationMs(int ballotCount) {
+    return leaseBaseMs + Math.ceilDiv(leaseMicrosecondsPerBallot * ballotCount, 1000);
   }
 
   /** Returns how long a trustee waits for a shard's plaintexts before it tries the next replica. */

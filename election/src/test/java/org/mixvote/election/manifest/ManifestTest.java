@@ -54,7 +54,27 @@ class ManifestTest {
     assertThat(manifest.isRevotingAllowed()).isTrue();
     assertThat(manifest.getMinimumBallotCount()).isEqualTo(10);
     assertThat(manifest.getRevoteIntervalMs()).isEqualTo(10_000);
-    assertThat(manifest.getTimeouts().computeLeaseDurationMs(4_000_000, 2)).isEqualTo(54_000);
+    assertThat(manifest.computeLeaseDurationMs(4_000_000)).isEqualTo(55_000);
+    assertThat(manifest.getRules())
+        .isEqualTo(new ElectionRules(0, true, 40_000, 900_000, 18_000, true));
+    assertThat(Timeouts.DEFAULT.withMinimumTickGap()).isEqualTo(Timeouts.DEFAULT);
+    assertThat(RuleSettings.createDefault(TestElection.OPENING_TIME).keyDeadline())
+        .isEqualTo(TestElection.OPENING_TIME.minusDays(2));
+  }
+
+  @Test
+  void version1KeepsItsEncodingAndItsRules() {
+    Timeouts timeouts = new Timeouts(500, 4000, 5000, 1000, 3000, 600_000, 5000, 8, 30_000);
+    byte[] bytes =
+        election.createBuilder().setRuleSettings(null).setTimeouts(timeouts).build().toBytes();
+
+    assertThat(new String(bytes, UTF_8))
+        .startsWith("{\"format_version\":1,")
+        .contains("\"grace_ms\":30000},\"replicas\":");
+    assertThat(Manifest.decode(bytes).getRules())
+        .isEqualTo(new ElectionRules(0, false, Long.MAX_VALUE, 0, 13_000, false));
+    assertRefused(
+        builder -> builder.setTimeouts(timeouts), "maximum_tick_gap_ms is 3000, expected 13000");
   }
 
   @Test
@@ -96,7 +116,8 @@ class ManifestTest {
       Test referendum        | T\\u0065st referendum  | not canonical
       06:00:00+02:00         | 06:00+02:00            | not canonical
       06:00:00+02:00         | 06:00:00               | $.opening_time
-      "format_version":1     | "format_version":2     | format_version is 2
+      "format_version":2     | "format_version":3     | format_version is 3
+      "format_version":2     | "format_version":1     | the keys are those of version 2
       "size":4,"threshold":2 | "size":4,"threshold":1 | unsafe thresholds
       "size":2,"signatures"  | "size":3,"signatures"  | manifest.roll_signature
       "rehearsal":false,     | ''                     | missing value for key rehearsal
@@ -137,6 +158,11 @@ class ManifestTest {
         "choice id a occurs");
     assertRefused(
         builder -> builder.setClosingTime(TestElection.OPENING_TIME), "before closing_time");
+    assertRefused(
+        builder ->
+            builder.setRuleSettings(
+                TestElection.RULE_SETTINGS.withKeyDeadline(TestElection.CLOSING_TIME)),
+        "must not be after opening_time");
     assertRefused(builder -> builder.setMinimumBallotCount(0), "minimum_ballot_count is 0");
     assertRefused(builder -> builder.setTitle(LocalizedText.ofEnglish("a\u001b[2J")), "U+001B");
     assertRefused(builder -> builder.setTimeouts(Timeouts.DEFAULT.withGraceMs(0)), "grace_ms is 0");

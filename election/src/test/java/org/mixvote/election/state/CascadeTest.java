@@ -28,8 +28,7 @@ import org.mixvote.election.testing.PlaceholderMessages;
 
 class CascadeTest {
   private static final long GRACE_MS = MANIFEST.getTimeouts().graceMs();
-  private static final long LEASE_MS =
-      MANIFEST.getTimeouts().computeLeaseDurationMs(BALLOT_COUNT, 2);
+  private static final long LEASE_MS = MANIFEST.computeLeaseDurationMs(BALLOT_COUNT);
 
   private final ElectionDriver driver = Scenarios.startClosed();
 

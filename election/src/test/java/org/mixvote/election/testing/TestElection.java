@@ -32,6 +32,7 @@ import org.mixvote.election.manifest.ManifestBuilder;
 import org.mixvote.election.manifest.Question;
 import org.mixvote.election.manifest.Roll;
 import org.mixvote.election.manifest.RollSignatures;
+import org.mixvote.election.manifest.RuleSettings;
 import org.mixvote.election.participant.Identity;
 import org.mixvote.election.participant.KeyFile;
 import org.mixvote.election.participant.Role;
@@ -54,6 +55,11 @@ public final class TestElection {
   public static final OffsetDateTime OPENING_TIME =
       OffsetDateTime.parse("2030-06-02T06:00:00+02:00");
   public static final OffsetDateTime CLOSING_TIME = OPENING_TIME.plusHours(14);
+
+  /** The key deadline precedes every clock that a test uses. */
+  public static final RuleSettings RULE_SETTINGS =
+      RuleSettings.createDefault(OPENING_TIME)
+          .withKeyDeadline(OffsetDateTime.parse("1970-01-01T00:00:00Z"));
 
   private static final Hash NONCE = Hash.compute("test nonce".getBytes(UTF_8));
   private static final int REGISTRAR_COUNT = 2;
@@ -94,6 +100,7 @@ public final class TestElection {
         .setQuestions(List.of(Question.of("bridge", List.of("yes", "no"))))
         .setOpeningTime(OPENING_TIME)
         .setClosingTime(CLOSING_TIME)
+        .setRuleSettings(RULE_SETTINGS)
         .setReplicas(getIdentities(Role.REPLICA))
         .setMixers(getIdentities(Role.MIXER))
         .setRegistrars(getIdentities(Role.REGISTRAR))

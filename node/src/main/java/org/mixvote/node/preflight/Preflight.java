@@ -71,10 +71,7 @@ public record Preflight(boolean passed, List<Finding> findings) {
     List<Finding> findings =
         new ArrayList<>(checks.checkMachine(Machine.measureResources(dataDirectory)));
     int sampleSize = Math.min(rollSize, MAXIMUM_SAMPLE_SIZE);
-    long leaseMs =
-        manifest
-            .getTimeouts()
-            .computeLeaseDurationMs(rollSize, manifest.getLogIdentity().getFaultCount());
+    long leaseMs = manifest.computeLeaseDurationMs(rollSize);
     findings.add(
         checks.checkSpeed(
             SpeedSample.measureCascadeStep(sampleSize), sampleSize, Duration.ofMillis(leaseMs)));

@@ -98,16 +98,17 @@ public record ClusterSizing(
     long microsecondsPerBallot =
         VERIFICATION_BUDGET_MICROSECONDS * Math.ceilDiv(getNodeCount(), coreCount);
     return new Timeouts(
-        /* roundTimeoutMs= */ Timeouts.DEFAULT.roundTimeoutMs()
-            * (coreCount >= getNodeCount() ? 1 : factor),
-        /* censorshipTimeoutMs= */ 2000 * factor,
-        /* clockSkewMs= */ 2500 * factor,
-        Timeouts.DEFAULT.tickIntervalMs(),
-        Timeouts.DEFAULT.maximumTickGapMs(),
-        /* ceremonyTimeoutMs= */ 10_000 * factor,
-        /* leaseBaseMs= */ 2500 * factor,
-        /* leaseMicrosecondsPerBallot= */ microsecondsPerBallot,
-        /* graceMs= */ 5000 * factor + rollSize * microsecondsPerBallot / 4000);
+            /* roundTimeoutMs= */ Timeouts.DEFAULT.roundTimeoutMs()
+                * (coreCount >= getNodeCount() ? 1 : factor),
+            /* censorshipTimeoutMs= */ 2000 * factor,
+            /* clockSkewMs= */ 2500 * factor,
+            Timeouts.DEFAULT.tickIntervalMs(),
+            Timeouts.DEFAULT.maximumTickGapMs(),
+            /* ceremonyTimeoutMs= */ 10_000 * factor,
+            /* leaseBaseMs= */ 2500 * factor,
+            /* leaseMicrosecondsPerBallot= */ microsecondsPerBallot,
+            /* graceMs= */ 5000 * factor + rollSize * microsecondsPerBallot / 4000)
+        .withMinimumTickGap();
   }
 
   /** Returns a time that outlasts every lease and grace period of a working election. */
@@ -117,7 +118,7 @@ public record ClusterSizing(
         timeouts.leaseBaseMs()
             + rollSize * timeouts.leaseMicrosecondsPerBallot() / 1000
             + 3 * timeouts.censorshipTimeoutMs()
-            + timeouts.clockSkewMs();
+            + 2 * timeouts.clockSkewMs();
     return Duration.ofMillis(8 * leaseMs);
   }
 

@@ -17,6 +17,7 @@ import org.mixvote.election.manifest.Manifest;
 import org.mixvote.election.manifest.ManifestBuilder;
 import org.mixvote.election.manifest.Question;
 import org.mixvote.election.manifest.Roll;
+import org.mixvote.election.manifest.RuleSettings;
 import org.mixvote.election.manifest.Timeouts;
 import org.mixvote.election.participant.Identity;
 import org.mixvote.election.participant.KeyFile;
@@ -104,7 +105,8 @@ public record RehearsalElection(
         revoteIntervalMs,
         ManifestBuilder.DEFAULT_MINIMUM_BALLOT_COUNT,
         /* rehearsal= */ true,
-        timeouts);
+        timeouts,
+        RuleSettings.createForRehearsal(openingTime));
   }
 
   private static List<KeyFile> generateKeys(Role role, int count) {

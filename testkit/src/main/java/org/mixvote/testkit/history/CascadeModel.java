@@ -58,8 +58,7 @@ final class CascadeModel {
     leaseDurationMs =
         archive.getTimeout("lease_base_ms")
             + Math.ceilDiv(ballotCount * archive.getTimeout("lease_microseconds_per_ballot"), 1000)
-            + (archive.getFaultLimit() + 1) * archive.getTimeout("censorship_timeout_ms")
-            + archive.getTimeout("clock_skew_ms");
+            + archive.rules.leaseMarginMs();
   }
 
   void advanceUptime(long elapsedMs) {

@@ -141,7 +141,7 @@ final class DecryptionChecker {
     return sum;
   }
 
-  /** Returns one answer for each question, or none if the prefix or the padding is wrong. */
+  /** Returns one answer for each question, or none if the prefix, padding or counter is wrong. */
   private List<Integer> decodeAnswers(ECPoint plaintext) {
     Fields fields = new Fields(Group.encodePoints(List.of(plaintext)));
     boolean hasPrefix = fields.readInteger(2) == 0x0201;
@@ -149,6 +149,23 @@ final class DecryptionChecker {
         fields.readElements(
             archive.manifest.required("questions").size(), answer -> answer.readInteger(1));
     byte[] padding = fields.readBytes(30 - answers.size());
-    return hasPrefix && Arrays.equals(padding, new byte[padding.length]) ? answers : List.of();
+    boolean isValid =
+        hasPrefix
+            && Arrays.equals(padding, new byte[padding.length])
+            && (!archive.rules.isFirstCounterRequired() || hasFirstCounter(plaintext));
+    return isValid ? answers : List.of();
+  }
+
+  /** Tells whether no x coordinate with a smaller last byte is on the curve. */
+  private static boolean hasFirstCounter(ECPoint plaintext) {
+    BigInteger coordinate = plaintext.normalize().getAffineXCoord().toBigInteger();
+    return IntStream.rangeClosed(1, coordinate.intValue() & 0xff)
+        .mapToObj(
+            distance ->
+                Group.CURVE.fromBigInteger(coordinate.subtract(BigInteger.valueOf(distance))))
+        .allMatch(
+            x ->
+                x.square().add(Group.CURVE.getA()).multiply(x).add(Group.CURVE.getB()).sqrt()
+                    == null);
   }
 }

@@ -2,10 +2,8 @@ package org.mixvote.testkit.history;
 
 import static java.util.Map.entry;
 
-import com.fasterxml.jackson.databind.JsonNode;
 import java.io.ByteArrayOutputStream;
 import java.nio.ByteBuffer;
-import java.time.OffsetDateTime;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -22,6 +20,7 @@ import org.mixvote.testkit.history.format.Ciphertexts;
 import org.mixvote.testkit.history.format.Entry;
 import org.mixvote.testkit.history.format.Fields;
 import org.mixvote.testkit.history.format.Group;
+import org.mixvote.testkit.history.format.Rules;
 import org.mixvote.testkit.history.format.Trustee;
 import org.mixvote.testkit.history.proof.SigmaProofs;
 
@@ -55,8 +54,8 @@ final class ElectionModel {
     this.violations = violations;
     cascade = new CascadeModel(archive, violations);
     credentialKeys = archive.readBlob(archive.manifest.requiredAt("/roll/hash").asText());
-    openingTimeMs = parseTime(archive.manifest.required("opening_time"));
-    closingTimeMs = parseTime(archive.manifest.required("closing_time"));
+    openingTimeMs = Rules.parseTime(archive.manifest.required("opening_time"));
+    closingTimeMs = Rules.parseTime(archive.manifest.required("closing_time"));
     archive.entries.forEach(this::applyEntry);
   }
 
@@ -225,9 +224,5 @@ final class ElectionModel {
         Check.REISSUE_INVALID,
         reissue);
     ByteBuffer.wrap(credentialKeys).put(voter * Group.POINT_SIZE, Group.encodePoints(List.of(key)));
-  }
-
-  private static long parseTime(JsonNode time) {
-    return OffsetDateTime.parse(time.asText()).toInstant().toEpochMilli();
   }
 }

@@ -94,10 +94,7 @@ final class StallingBoard extends ForwardingBoard {
           case DealMessage _, ConfirmationMessage _ -> manifest.getTimeouts().ceremonyTimeoutMs();
           // Decryption has no timeout, so a stall aimed at it uses that of a first lease.
           case DecryptionShareMessage _ when stall.phase() == FaultPhase.DECRYPTION ->
-              manifest
-                  .getTimeouts()
-                  .computeLeaseDurationMs(
-                      snapshot.turnout().voterCount(), manifest.getLogIdentity().getFaultCount());
+              manifest.computeLeaseDurationMs(snapshot.turnout().voterCount());
           default -> 0;
         };
     return timeoutMs == 0 ? 0 : startTimeMs + Math.round(fraction * timeoutMs);

@@ -283,11 +283,7 @@ public final class Cascade {
     isSealed = meetsSealCondition();
     Optional<TrusteeId> holder = predictNextHolder();
     if (holder.isPresent()) {
-      long durationMs =
-          manifest
-              .getTimeouts()
-              .computeLeaseDurationMs(
-                  input.getBallotCount(), manifest.getLogIdentity().getFaultCount());
+      long durationMs = manifest.computeLeaseDurationMs(input.getBallotCount());
       queue = queue.withGrant(holder.get(), getCurrentListHash(), durationMs, clock);
     }
     if (isSealed || holder.isPresent()) {

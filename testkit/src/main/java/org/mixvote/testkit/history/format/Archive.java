@@ -19,6 +19,7 @@ public final class Archive {
   private static final int MAXIMUM_CHUNK_SIZE = 1 << 20;
 
   public final JsonNode manifest;
+  public final Rules rules;
   public final byte[] electionId;
   public final String checkpointNote;
   public final List<Entry> entries = new ArrayList<>();
@@ -28,6 +29,7 @@ public final class Archive {
     this.directory = directory;
     byte[] manifestBytes = Files.readAllBytes(directory.resolve("manifest.json"));
     manifest = new JsonMapper().readTree(manifestBytes);
+    rules = Rules.from(manifest);
     electionId = Bytes.computeHash(manifestBytes);
     checkpointNote = Files.readString(directory.resolve("checkpoint"));
     int size = Integer.parseInt(checkpointNote.lines().skip(1).findFirst().orElse(""));

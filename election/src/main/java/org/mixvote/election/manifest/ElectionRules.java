@@ -1,0 +1,69 @@
+package org.mixvote.election.manifest;
+
+import org.jspecify.annotations.Nullable;
+import org.mixvote.common.MalformedDataException;
+import org.mixvote.election.json.Constraints;
+
+/**
+ * The parameters of the state rules in which manifest versions differ. No other code depends on the
+ * version.
+ *
+ * @param keyDeadlineMs the board time before which no ceremony step times out
+ * @param isConfirmedKeyFinal whether a complaint leaves a confirmed key unchanged
+ * @param outageThresholdMs the longest gap between ticks that is not an outage
+ * @param suspensionWindowMs the uptime after an outage in which the closing time suspends the polls
+ * @param leaseMarginMs the part of a lease that f Byzantine leaders can consume, by censoring and
+ *     by advancing the clock
+ * @param isFirstCounterRequired whether a plaintext counts only with the smallest valid counter
+ */
+public record ElectionRules(
+    long keyDeadlineMs,
+    boolean isConfirmedKeyFinal,
+    long outageThresholdMs,
+    long suspensionWindowMs,
+    long leaseMarginMs,
+    boolean isFirstCounterRequired) {
+  private static final long MINIMUM_OUTAGE_THRESHOLD_MS = 40_000;
+  private static final int FIRST_VERSION = 1;
+  private static final int CURRENT_VERSION = 2;
+
+  /** Returns the {@code format_version} of a manifest or draft that has {@code settings}. */
+  public static int getFormatVersion(@Nullable RuleSettings settings) {
+    return settings == null ? FIRST_VERSION : CURRENT_VERSION;
+  }
+
+  /**
+   * Requires a known {@code formatVersion}, and {@code settings} exactly if that version has them.
+   */
+  public static void requireFormatVersion(int formatVersion, @Nullable RuleSettings settings) {
+    Constraints.requireRange("format_version", formatVersion, FIRST_VERSION, CURRENT_VERSION);
+    if (formatVersion != getFormatVersion(settings)) {
+      throw new MalformedDataException(
+          "format_version is %s, but the keys are those of version %s"
+              .formatted(formatVersion, getFormatVersion(settings)));
+    }
+  }
+
+  static ElectionRules from(ManifestDocument document) {
+    Timeouts timeouts = document.timeouts();
+    int faultCount = document.replicas().size() / 3;
+    long censorshipMs = (faultCount + 1L) * timeouts.censorshipTimeoutMs();
+    RuleSettings settings = document.rules();
+    if (settings == null) {
+      return new ElectionRules(
+          /* keyDeadlineMs= */ 0,
+          /* isConfirmedKeyFinal= */ false,
+          /* outageThresholdMs= */ Long.MAX_VALUE,
+          /* suspensionWindowMs= */ 0,
+          /* leaseMarginMs= */ censorshipMs + timeouts.clockSkewMs(),
+          /* isFirstCounterRequired= */ false);
+    }
+    return new ElectionRules(
+        settings.keyDeadline().toInstant().toEpochMilli(),
+        /* isConfirmedKeyFinal= */ true,
+        Math.max(MINIMUM_OUTAGE_THRESHOLD_MS, timeouts.computeCoalitionTickGapMs(faultCount)),
+        settings.suspensionWindowMs(),
+        /* leaseMarginMs= */ censorshipMs + 2 * timeouts.clockSkewMs(),
+        /* isFirstCounterRequired= */ true);
+  }
+}

@@ -1,0 +1,62 @@
+package org.mixvote.election.manifest;
+
+import static org.mixvote.election.json.Constraints.requireRange;
+
+import java.time.Duration;
+import java.time.OffsetDateTime;
+import java.time.temporal.ChronoUnit;
+import org.mixvote.common.MalformedDataException;
+
+/**
+ * The manifest's {@code rules} object: the settings that version 1 lacks. The order of the
+ * components is part of the format.
+ *
+ * @param keyDeadline the time before which no step of the key ceremony times out
+ * @param suspensionWindowMs the uptime after an outage in which the closing time suspends the polls
+ */
+public record RuleSettings(OffsetDateTime keyDeadline, long suspensionWindowMs) {
+  public static final long DEFAULT_SUSPENSION_WINDOW_MS = Duration.ofMinutes(15).toMillis();
+
+  private static final Duration DEFAULT_KEY_LEAD_TIME = Duration.ofDays(2);
+
+  public RuleSettings {
+    requireRange("suspension_window_ms", suspensionWindowMs, 1, Timeouts.MAXIMUM_MS);
+  }
+
+  /** Returns the defaults of a binding election. */
+  public static RuleSettings createDefault(OffsetDateTime openingTime) {
+    return new RuleSettings(openingTime.minus(DEFAULT_KEY_LEAD_TIME), DEFAULT_SUSPENSION_WINDOW_MS);
+  }
+
+  /** Returns the defaults of a rehearsal, whose ceremony steps can time out from now on. */
+  public static RuleSettings createForRehearsal(OffsetDateTime openingTime) {
+    OffsetDateTime now =
+        OffsetDateTime.now(openingTime.getOffset()).truncatedTo(ChronoUnit.SECONDS);
+    return createDefault(openingTime)
+        .withKeyDeadline(now.isBefore(openingTime) ? now : openingTime);
+  }
+
+  public RuleSettings withKeyDeadline(OffsetDateTime value) {
+    return new RuleSettings(value, suspensionWindowMs);
+  }
+
+  public RuleSettings withSuspensionWindowMs(long value) {
+    return new RuleSettings(keyDeadline, value);
+  }
+
+  /** Checks the constraints between these settings and the rest of {@code document}. */
+  void validateAgainst(ManifestDocument document) {
+    requireRange("year of key_deadline", keyDeadline.getYear(), 1970, 9999);
+    if (keyDeadline.toEpochSecond() < 0 || keyDeadline.isAfter(document.openingTime())) {
+      throw new MalformedDataException(
+          "key_deadline %s must not be after opening_time %s, or before the epoch"
+              .formatted(keyDeadline, document.openingTime()));
+    }
+    Timeouts timeouts = document.timeouts();
+    requireRange(
+        "maximum_tick_gap_ms",
+        timeouts.maximumTickGapMs(),
+        timeouts.computeLeaderTickGapMs(),
+        Timeouts.MAXIMUM_MS);
+  }
+}

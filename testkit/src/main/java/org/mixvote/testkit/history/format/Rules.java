@@ -1,0 +1,36 @@
+package org.mixvote.testkit.history.format;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import java.time.OffsetDateTime;
+
+/** The parameters in which manifest versions differ, derived from the specification. */
+public record Rules(
+    long keyDeadlineMs,
+    boolean isConfirmedKeyFinal,
+    long outageThresholdMs,
+    long suspensionWindowMs,
+    long leaseMarginMs,
+    boolean isFirstCounterRequired) {
+  static Rules from(JsonNode manifest) {
+    JsonNode timeouts = manifest.required("timeouts");
+    long leaderCount = manifest.required("replicas").size() / 3 + 1L;
+    long censorshipMs = timeouts.required("censorship_timeout_ms").asLong();
+    long skewMs = timeouts.required("clock_skew_ms").asLong();
+    if (manifest.required("format_version").asInt() == 1) {
+      return new Rules(0, false, Long.MAX_VALUE, 0, leaderCount * censorshipMs + skewMs, false);
+    }
+    long roundMs = Math.max(censorshipMs, timeouts.required("round_timeout_ms").asLong());
+    long tickIntervalMs = timeouts.required("tick_interval_ms").asLong();
+    return new Rules(
+        parseTime(manifest.requiredAt("/rules/key_deadline")),
+        true,
+        Math.max(40_000, 2 * (skewMs + tickIntervalMs + leaderCount * roundMs)),
+        manifest.requiredAt("/rules/suspension_window_ms").asLong(),
+        leaderCount * censorshipMs + 2 * skewMs,
+        true);
+  }
+
+  public static long parseTime(JsonNode time) {
+    return OffsetDateTime.parse(time.asText()).toInstant().toEpochMilli();
+  }
+}

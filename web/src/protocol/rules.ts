@@ -1,0 +1,65 @@
+/** The parameters in which manifest versions differ. No other code depends on the version. */
+import { requireCheck } from "./encoding";
+
+/** The keys of manifest.json from which the rules derive. */
+export interface RuleSource {
+  format_version: number;
+  timeouts: {
+    round_timeout_ms: number;
+    censorship_timeout_ms: number;
+    clock_skew_ms: number;
+    tick_interval_ms: number;
+  };
+  /** Absent in version 1. */
+  rules?: { key_deadline: string; suspension_window_ms: number };
+}
+
+export interface ElectionRules {
+  /** The time before which no ceremony step times out. */
+  keyDeadline: string;
+  isConfirmedKeyFinal: boolean;
+  /** The lower bound of `maximum_tick_gap_ms`. */
+  minimumTickGapMs: number;
+  /** The longest gap between ticks that is not an outage. */
+  outageThresholdMs: number;
+  suspensionWindowMs: number;
+  leaseMarginMs: number;
+  isFirstCounterRequired: boolean;
+}
+
+export function deriveRules(
+  { format_version, timeouts, rules }: RuleSource,
+  faultCount: number,
+): ElectionRules {
+  const expectedVersion = rules ? 2 : 1;
+  requireCheck(
+    format_version === expectedVersion,
+    "manifest.version",
+    `format_version is ${format_version}, expected ${expectedVersion}`,
+  );
+  const { round_timeout_ms, censorship_timeout_ms, clock_skew_ms, tick_interval_ms } = timeouts;
+  const censorshipMs = (faultCount + 1) * censorship_timeout_ms;
+  if (!rules) {
+    return {
+      keyDeadline: "1970-01-01T00:00:00Z",
+      isConfirmedKeyFinal: false,
+      minimumTickGapMs: tick_interval_ms,
+      outageThresholdMs: Infinity,
+      suspensionWindowMs: 0,
+      leaseMarginMs: censorshipMs + clock_skew_ms,
+      isFirstCounterRequired: false,
+    };
+  }
+  const firstRoundMs = Math.max(round_timeout_ms, Math.floor(censorship_timeout_ms / 2));
+  const heightMs =
+    tick_interval_ms + (faultCount + 1) * Math.max(round_timeout_ms, censorship_timeout_ms);
+  return {
+    keyDeadline: rules.key_deadline,
+    isConfirmedKeyFinal: true,
+    minimumTickGapMs: 2 * clock_skew_ms + tick_interval_ms + firstRoundMs,
+    outageThresholdMs: Math.max(40_000, 2 * (clock_skew_ms + heightMs)),
+    suspensionWindowMs: rules.suspension_window_ms,
+    leaseMarginMs: censorshipMs + 2 * clock_skew_ms,
+    isFirstCounterRequired: true,
+  };
+}
