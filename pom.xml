@@ -28,8 +28,9 @@
     <module>administration</module>
     <module>rehearsal</module>
     <module>cli</module>
-    <module>testkit</module>
     <module>benchmarks</module>
+    <!-- Last, because DefaultSettingsTest reads every module's classes. -->
+    <module>testkit</module>
   </modules>
 
   <properties>

@@ -1,11 +1,14 @@
 package org.mixvote.cli;
 
 import java.time.Clock;
+import java.time.ZoneOffset;
 import java.util.Collection;
 import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import java.util.Set;
+import java.util.TimeZone;
 import org.mixvote.cli.backup.BackupCommand;
 import org.mixvote.cli.backup.RestoreCommand;
 import org.mixvote.cli.benchmark.BenchmarkCommand;
@@ -71,6 +74,9 @@ public final class Main {
   }
 
   public static void main(String[] arguments) {
+    // For libraries: this project's own code never reads these defaults.
+    Locale.setDefault(Locale.ROOT);
+    TimeZone.setDefault(TimeZone.getTimeZone(ZoneOffset.UTC));
     if (arguments.length > 0 && CLIENT_COMMANDS.contains(arguments[0])) {
       ClientPreloader.startPreloading();
     }

@@ -160,7 +160,7 @@ public abstract sealed class PackedArray<A extends PackedArray<A>> permits Scala
         || stride < fieldSize
         || (size > 0 && offset + (size - 1L) * stride + fieldSize > bytes.length)) {
       throw new IllegalArgumentException(
-          "%d fields of %d bytes at offset %d with stride %d do not fit in %d bytes"
+          "%s fields of %s bytes at offset %s with stride %s do not fit in %s bytes"
               .formatted(size, fieldSize, offset, stride, bytes.length));
     }
   }

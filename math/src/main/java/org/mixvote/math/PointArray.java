@@ -73,7 +73,7 @@ public final class PointArray extends PackedArray<PointArray> {
   public static PointArray combineVariableTime(List<PointArray> arrays, List<Scalar> coefficients) {
     if (arrays.isEmpty() || arrays.size() != coefficients.size()) {
       throw new IllegalArgumentException(
-          "arrays has size %d and coefficients has size %d, expected equal positive sizes"
+          "arrays has size %s and coefficients has size %s, expected equal positive sizes"
               .formatted(arrays.size(), coefficients.size()));
     }
     PointArray result = allocate(arrays.getFirst().size());

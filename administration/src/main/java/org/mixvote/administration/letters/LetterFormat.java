@@ -4,7 +4,7 @@ import java.io.IOException;
 
 /** A file format for a batch of letters. Implementations are thread-safe. */
 public abstract sealed class LetterFormat permits MailMergeFormat, PrintFormat {
-  abstract String getFileNamePattern();
+  abstract String formatFileName(String voterRange);
 
   abstract int getDefaultBatchSize();
 

@@ -110,14 +110,11 @@ public final class LetterWriter {
   }
 
   private void writeBatch(List<NumberedVoter> batch, Path outputDirectory) throws IOException {
-    String fileName =
+    String voterRange =
         String.format(
-            Locale.ROOT,
-            format.getFileNamePattern(),
-            batch.getFirst().rollIndex(),
-            batch.getLast().rollIndex());
+            Locale.ROOT, "%08d-%08d", batch.getFirst().rollIndex(), batch.getLast().rollIndex());
     writeFile(
-        outputDirectory.resolve(fileName),
+        outputDirectory.resolve(format.formatFileName(voterRange)),
         batch,
         voter ->
             createLetter(

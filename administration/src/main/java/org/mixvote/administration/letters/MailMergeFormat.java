@@ -18,8 +18,8 @@ public final class MailMergeFormat extends LetterFormat {
   }
 
   @Override
-  String getFileNamePattern() {
-    return "mail-merge-%08d-%08d.csv";
+  String formatFileName(String voterRange) {
+    return "mail-merge-" + voterRange + ".csv";
   }
 
   @Override

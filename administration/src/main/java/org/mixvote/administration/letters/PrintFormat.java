@@ -36,8 +36,8 @@ public final class PrintFormat extends LetterFormat {
   }
 
   @Override
-  String getFileNamePattern() {
-    return "letters-%08d-%08d.html";
+  String formatFileName(String voterRange) {
+    return "letters-" + voterRange + ".html";
   }
 
   @Override

@@ -206,7 +206,7 @@ public final class RelayBenchmark implements AutoCloseable {
     var report =
         Futures.callAsync(
             () ->
-                "lease of %s: output after %d ms, reply after %d ms"
+                "lease of %s: output after %s ms, reply after %s ms"
                     .formatted(
                         lease.holder(),
                         timeBlob(announcements.awaitOutput(), startTime),

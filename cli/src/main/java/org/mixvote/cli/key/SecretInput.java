@@ -6,6 +6,7 @@ import java.nio.CharBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
+import java.util.Locale;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 import org.mixvote.cli.Terminals;
@@ -99,7 +100,7 @@ public final class SecretInput {
 
   private static Passphrase promptForPassphrase(Console terminal, String prompt)
       throws IOException {
-    char[] characters = terminal.readPassword("%s: ", prompt);
+    char[] characters = terminal.readPassword(Locale.ROOT, "%s: ", prompt);
     if (characters == null) {
       throw new IOException("the input ended before the passphrase");
     }

@@ -4,6 +4,7 @@ import java.io.Console;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import java.util.concurrent.Callable;
 import org.mixvote.administration.proposal.Proposal;
@@ -138,7 +139,9 @@ final class ProposalSteps {
                   () ->
                       new UsageException(
                           "there is no terminal on which to confirm; pass --yes to sign the text above"));
-      if (!String.valueOf(console.readLine("Type yes to sign: ")).strip().equalsIgnoreCase("yes")) {
+      if (!String.valueOf(console.readLine(Locale.ROOT, "Type yes to sign: "))
+          .strip()
+          .equalsIgnoreCase("yes")) {
         throw new IOException("the answer was not yes, so nothing is signed");
       }
     }

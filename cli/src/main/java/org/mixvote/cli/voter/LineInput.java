@@ -6,6 +6,7 @@ import java.io.BufferedReader;
 import java.io.Console;
 import java.io.IOException;
 import java.io.InputStreamReader;
+import java.util.Locale;
 import org.jspecify.annotations.Nullable;
 import org.mixvote.cli.Terminals;
 
@@ -30,9 +31,9 @@ interface LineInput {
     @Override
     public @Nullable String readLine(String prompt, boolean isSecret) {
       if (!isSecret) {
-        return console.readLine("%s: ", prompt);
+        return console.readLine(Locale.ROOT, "%s: ", prompt);
       }
-      char[] secret = console.readPassword("%s: ", prompt);
+      char[] secret = console.readPassword(Locale.ROOT, "%s: ", prompt);
       return secret == null ? null : new String(secret);
     }
   }
