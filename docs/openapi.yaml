@@ -430,7 +430,7 @@ components:
         roll: {type: object}
     Status:
       type: object
-      required: [format_version, election_id, phase, board_time_ms, open_time_ms, close_time_ms, scheduled_open_time_ms, reschedule_count, replica, turnout, trustees, cascade, waiting]
+      required: [format_version, election_id, phase, board_time_ms, open_time_ms, close_time_ms, scheduled_open_time_ms, reschedule_count, replica, turnout, trustees, cascade, waiting, health]
       properties:
         format_version: {type: integer, const: 1}
         election_id: {$ref: "#/components/schemas/Hash"}
@@ -445,6 +445,7 @@ components:
         trustees: {type: array, items: {$ref: "#/components/schemas/TrusteeStatus"}}
         cascade: {type: array, items: {$ref: "#/components/schemas/CascadeStep"}}
         waiting: {$ref: "#/components/schemas/Waiting"}
+        health: {$ref: "#/components/schemas/Health"}
         result: {$ref: "#/components/schemas/Result"}
     ReplicaStatus:
       type: object
@@ -502,6 +503,34 @@ components:
         nodes: {type: array, items: {$ref: "#/components/schemas/Node"}}
         since_time_ms: {$ref: "#/components/schemas/TimeMs"}
         next_step: {type: string}
+    Health:
+      type: object
+      required: [release, nodes, margins]
+      properties:
+        release: {type: string}
+        nodes: {type: array, items: {$ref: "#/components/schemas/NodeHealth"}}
+        margins: {type: array, items: {$ref: "#/components/schemas/Margin"}}
+    NodeHealth:
+      type: object
+      required: [node, state, since_time_ms, missed_ceremony]
+      properties:
+        node: {$ref: "#/components/schemas/Node"}
+        state: {type: string, enum: [ready, not_ready, unreachable, other_election]}
+        since_time_ms: {$ref: "#/components/schemas/TimeMs"}
+        release: {type: string}
+        alarm: {type: string}
+        missed_ceremony: {type: boolean}
+        voting: {type: boolean}
+        duplicate_key: {type: boolean}
+    Margin:
+      type: object
+      required: [threshold, role, available_count, required_count, member_count]
+      properties:
+        threshold: {type: string, enum: [voting, ceremony, shuffle, decryption]}
+        role: {type: string, enum: [mixer, replica]}
+        available_count: {$ref: "#/components/schemas/Count"}
+        required_count: {$ref: "#/components/schemas/Count"}
+        member_count: {$ref: "#/components/schemas/Count"}
     Result:
       type: object
       required: [outcome, counted_ballot_count, invalid_ballot_count, tally]

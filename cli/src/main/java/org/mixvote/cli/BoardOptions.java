@@ -9,6 +9,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 import org.mixvote.client.query.SignedForkException;
 import org.mixvote.client.receipt.Evidence;
@@ -80,12 +81,12 @@ public final class BoardOptions {
   }
 
   public Duration getTimeout() {
+    UsageException.requireRange("--timeout", timeoutSeconds, 1, 86_400);
     return Duration.ofSeconds(timeoutSeconds);
   }
 
   /** Fetches the pinned manifest and runs {@code action} with a client of its replicas. */
   public int runWithClient(ClientAction action) throws IOException {
-    UsageException.requireRange("--timeout", timeoutSeconds, 1, 86_400);
     Hash pinnedElectionId = resolveElectionId();
     List<URI> urls = listReplicaUrls();
     Vertx vertx = VertxFactory.createVertx(1);
@@ -114,7 +115,16 @@ public final class BoardOptions {
     return file.toString();
   }
 
-  private Hash resolveElectionId() throws IOException {
+  /** Returns the node's data directory, unless an option overrides its election id. */
+  public Optional<Path> findPinnedDirectory() {
+    return Optional.ofNullable(electionId == null ? dataDirectory : null);
+  }
+
+  public boolean hasExplicitReplicas() {
+    return replicaUrls != null || addressesFile != null;
+  }
+
+  public Hash resolveElectionId() throws IOException {
     if (electionId != null) {
       return electionId;
     }

@@ -33,6 +33,7 @@ import org.mixvote.cli.voter.ReceiptCommand;
 import org.mixvote.cli.voter.VoteCommand;
 import org.mixvote.common.Hash;
 import org.mixvote.common.MalformedDataException;
+import org.mixvote.trustee.node.Release;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
@@ -106,9 +107,7 @@ public final class Main {
 
   private static CommandLine createCommandLine(Clock clock, Collection<?> commands) {
     CommandLine commandLine = new CommandLine(new Main(clock));
-    commandLine
-        .getCommandSpec()
-        .version("mixvote " + Main.class.getPackage().getImplementationVersion());
+    commandLine.getCommandSpec().version("mixvote " + Release.VERSION);
     commands.forEach(commandLine::addSubcommand);
     return commandLine
         .registerConverter(Hash.class, Main::parseHash)

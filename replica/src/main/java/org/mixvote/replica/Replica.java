@@ -17,6 +17,7 @@ import org.mixvote.board.Board;
 import org.mixvote.board.BoardOptions;
 import org.mixvote.board.state.BoardTimeouts;
 import org.mixvote.board.state.Participation;
+import org.mixvote.client.status.ElectionStatus;
 import org.mixvote.election.manifest.Manifest;
 import org.mixvote.election.manifest.Roll;
 import org.mixvote.election.manifest.Timeouts;
@@ -37,6 +38,7 @@ import org.mixvote.replica.status.TurnoutHistory;
 import org.mixvote.transport.VertxFactory;
 import org.mixvote.transport.http.HttpListener;
 import org.mixvote.transport.http.ListenerLimits;
+import org.mixvote.trustee.node.NodeMonitor;
 import org.mixvote.trustee.node.ResourceStack;
 import org.mixvote.trustee.node.TrusteeNode;
 import org.slf4j.Logger;
@@ -158,7 +160,12 @@ public final class Replica implements AutoCloseable {
     resources.addResource(
         CastingWarmUp.start(vertx, board, state, key, configuration.addresses().getAddressBook()));
 
-    ReplicaApi api = createApi(board, state, turnoutHistory);
+    NodeMonitor monitor = new NodeMonitor(vertx, manifest, configuration.addresses(), key, clock);
+    resources.addResource(monitor);
+    StatusReporter reporter =
+        new StatusReporter(configuration.getReplicaIndex(), turnoutHistory, monitor);
+    ReplicaApi api = createApi(board, state, reporter);
+    monitor.addReportRoute(api.getNodeRouter());
     addRoutes(api, data, state);
     data.getRelay().addRoutes(api.getNodeRouter(), decorator.trustee().relay());
     PublicListener listener = startPublicListener(vertx, api);
@@ -174,10 +181,13 @@ public final class Replica implements AutoCloseable {
             key,
             getTrusteeDirectory(directory),
             localBoard,
-            decorator.trustee(),
-            new ReplicaAdmin(board, api, listener, configuration));
+            decorator.trustee());
     resources.addResource(duties);
     api.addCounter("shares_checked", () -> duties.hasCheckedShares() ? 1 : 0);
+    Supplier<ElectionStatus> status =
+        () -> reporter.buildStatus(state.getSnapshot(), board.getStatus(), api.collectCounters());
+    monitor.startMonitoring(
+        duties.getTrustee(), directory, new ReplicaAdmin(board, status, listener, configuration));
     LOGGER.info(
         "replica {} of election {} serves {}",
         configuration.getReplicaIndex(),
@@ -227,13 +237,8 @@ public final class Replica implements AutoCloseable {
             page -> page.addRoutes(api.getPublicRouter(), manifest.getElectionId(), publicUrls));
   }
 
-  private ReplicaApi createApi(Board board, ElectionState state, TurnoutHistory turnoutHistory) {
-    ReplicaApi api =
-        new ReplicaApi(
-            board,
-            state,
-            configuration.key(),
-            new StatusReporter(configuration.getReplicaIndex(), turnoutHistory));
+  private ReplicaApi createApi(Board board, ElectionState state, StatusReporter reporter) {
+    ReplicaApi api = new ReplicaApi(board, state, configuration.key(), reporter);
     resources.addResource(api);
     api.addCounter(
         "voting", () -> board.getStatus().participation() == Participation.VOTING ? 1 : 0);

@@ -3,11 +3,13 @@ package org.mixvote.replica;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.Optional;
+import java.util.function.Supplier;
 import org.mixvote.board.Board;
 import org.mixvote.board.state.BoardStatus;
 import org.mixvote.board.state.Participation;
+import org.mixvote.client.status.ElectionStatus;
+import org.mixvote.client.status.Health;
 import org.mixvote.common.Directories;
-import org.mixvote.replica.api.ReplicaApi;
 import org.mixvote.replica.status.Availability;
 import org.mixvote.transport.http.HttpStatusException;
 import org.mixvote.transport.http.RequestLimit;
@@ -17,22 +19,27 @@ import org.mixvote.transport.http.Router;
 import org.mixvote.trustee.node.AdminExtension;
 import org.mixvote.trustee.node.MetricSet;
 
-/** A replica's additions to the admin listener: readiness, metrics and snapshots for backups. */
+/**
+ * A replica's additions to the admin listener: readiness, status, metrics and snapshots for
+ * backups.
+ */
 public final class ReplicaAdmin implements AdminExtension {
   public static final String SNAPSHOT_PATH = "/v1/snapshot";
 
+  private static final int MAXIMUM_STATUS_REQUEST_COUNT = 16;
+
   private final Board board;
-  private final ReplicaApi api;
+  private final Supplier<ElectionStatus> statusSource;
   private final PublicListener publicListener;
   private final ReplicaConfiguration configuration;
 
   ReplicaAdmin(
       Board board,
-      ReplicaApi api,
+      Supplier<ElectionStatus> statusSource,
       PublicListener publicListener,
       ReplicaConfiguration configuration) {
     this.board = board;
-    this.api = api;
+    this.statusSource = statusSource;
     this.publicListener = publicListener;
     this.configuration = configuration;
   }
@@ -87,11 +94,18 @@ public final class ReplicaAdmin implements AdminExtension {
                     "certificate_expiry",
                     "The expiry of the certificate in use.",
                     expiry.toEpochMilli()));
-    api.collectCounters().forEach((key, value) -> addStatusCounter(metrics, key, value));
+    ElectionStatus document = statusSource.get();
+    document.replica().counters().forEach((key, value) -> addStatusCounter(metrics, key, value));
+    document.health().margins().forEach(margin -> addMargin(metrics, margin));
   }
 
   @Override
   public void addRoutes(Router router) {
+    router.addGet(
+        ElectionStatus.PATH,
+        new RequestLimit("status", MAXIMUM_STATUS_REQUEST_COUNT),
+        RouteHandler.runOn(
+            Thread::startVirtualThread, _ -> Response.ofJson(statusSource.get().toJson())));
     router.addPost(
         SNAPSHOT_PATH,
         0,
@@ -99,6 +113,22 @@ public final class ReplicaAdmin implements AdminExtension {
         RouteHandler.runOn(
             task -> Thread.ofPlatform().name("snapshot").daemon().start(task),
             _ -> writeSnapshot()));
+  }
+
+  private static void addMargin(MetricSet metrics, Health.Margin margin) {
+    String[] labels = {
+      "threshold", margin.threshold().toString(), "committee", margin.role().toString()
+    };
+    metrics.addGauge(
+        "threshold_margin",
+        "How many more members may fail; negative below the threshold.",
+        margin.countSpareMembers(),
+        labels);
+    metrics.addGauge(
+        "threshold_full_margin",
+        "The margin with every member available.",
+        margin.memberCount() - margin.requiredCount(),
+        labels);
   }
 
   private static void addStatusCounter(MetricSet metrics, String key, long value) {

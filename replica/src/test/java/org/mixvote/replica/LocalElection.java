@@ -142,14 +142,16 @@ final class LocalElection implements AutoCloseable {
     return replica;
   }
 
-  void startMixer() throws IOException {
-    resources.addResource(
+  Mixer startMixer() throws IOException {
+    Mixer mixer =
         Mixer.start(
             new MixerConfiguration(
                 election.getManifest(),
                 addresses,
                 election.getKey(TrusteeId.ofMixer(0)),
-                directory.resolve("mixer"))));
+                directory.resolve("mixer")));
+    resources.addResource(mixer);
+    return mixer;
   }
 
   VoterClient connectClient() {

@@ -77,6 +77,7 @@ public final class Trustee implements AutoCloseable {
     try {
       Trustee trustee =
           new Trustee(options, self, options.decorator().board().apply(board), directory);
+      TrusteeDirectory.findForkAlarm(options.directory()).ifPresent(trustee::raiseAlarm);
       trustee.runner.startLoop("views", trustee::followBoard);
       return trustee;
     } catch (IOException | RuntimeException exception) {

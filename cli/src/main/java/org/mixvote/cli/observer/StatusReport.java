@@ -6,24 +6,26 @@ import java.time.temporal.ChronoUnit;
 import java.util.Set;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
-import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.mixvote.cli.TallyText;
 import org.mixvote.client.status.ElectionStatus;
 import org.mixvote.election.manifest.Manifest;
 import org.mixvote.election.participant.TrusteeId;
-import org.mixvote.rehearsal.control.StatusText;
-import org.mixvote.replica.status.Availability;
 
 /** A status document in words, with the names of the operators concerned. */
 record StatusReport(Manifest manifest, ElectionStatus status) {
+  private static final int LABEL_WIDTH = 19;
+
   String toText(Instant now) {
     ElectionStatus.Turnout turnout = status.turnout();
     ElectionStatus.ReplicaStatus source = status.replica();
+    HealthReport health = new HealthReport(manifest, status, now);
     String text =
-        formatRow("Phase", status.phase().replace('_', ' '))
-            + formatStaleness(now)
-            + formatNodes("Awaited", status.waiting().nodes().stream().map(StatusText::toTrustee))
+        health.formatAlarms()
+            + formatRow("Phase", status.phase().replace('_', ' '))
+            + health.formatStall()
+            + formatNodes(
+                "Awaited", status.waiting().nodes().stream().map(ElectionStatus.Node::toTrustee))
             + formatRow("Since", formatPastTime(status.waiting().sinceTimeMs(), now))
             + formatRow("Next", status.waiting().nextStep())
             + formatRow(
@@ -33,13 +35,16 @@ record StatusReport(Manifest manifest, ElectionStatus status) {
                 "Turnout",
                 "%s of %s voters, with %s ballots"
                     .formatted(turnout.voterCount(), turnout.rollSize(), turnout.ballotCount()))
+            + health.formatNodeProblems()
             + formatProblemNodes()
+            + health.formatMargins()
             + formatRow(
                 "Source",
-                "replica %s (%s; log size %s; the leader is replica %s), not verified"
+                "replica %s (%s; release %s; log size %s; the leader is replica %s), not verified"
                     .formatted(
                         source.index(),
                         source.availability(),
+                        status.health().release(),
                         source.logSize(),
                         source.leaderIndex()));
     ElectionStatus.Result result = status.result();
@@ -51,29 +56,10 @@ record StatusReport(Manifest manifest, ElectionStatus status) {
             + TallyText.formatTally(result.tally());
   }
 
-  private String formatStaleness(Instant now) {
-    return status.replica().availability().equals(Availability.READY.getCode())
-        ? ""
-        : formatRow(
-            "Stalled",
-            "the source is not ready, and the board needs %s connected replicas. Newest tick: %s"
-                .formatted(
-                    manifest.getLogIdentity().getQuorumSize(),
-                    formatPastTime(status.boardTimeMs(), now)));
-  }
-
   private String formatProblemNodes() {
-    ElectionStatus.ReplicaStatus source = status.replica();
     boolean expectsCommitments =
         Set.of("awaiting_opening", "voting", "mixing").contains(status.phase());
     return formatNodes(
-            "Unreachable",
-            IntStream.range(0, manifest.getReplicas().size())
-                .filter(
-                    index ->
-                        index != source.index() && !source.connectedPeerIndexes().contains(index))
-                .mapToObj(TrusteeId::ofReplica))
-        + formatNodes(
             "No commitment",
             selectTrustees(trustee -> expectsCommitments && trustee.commitment().equals("none")))
         + formatNodes(
@@ -87,9 +73,7 @@ record StatusReport(Manifest manifest, ElectionStatus status) {
   }
 
   private Stream<TrusteeId> selectTrustees(Predicate<ElectionStatus.TrusteeStatus> condition) {
-    return status.trustees().stream()
-        .filter(condition)
-        .map(trustee -> StatusText.toTrustee(trustee.node()));
+    return status.trustees().stream().filter(condition).map(trustee -> trustee.node().toTrustee());
   }
 
   /** Omits nodes that the manifest lacks, which only a faulty replica reports. */
@@ -98,15 +82,21 @@ record StatusReport(Manifest manifest, ElectionStatus status) {
         label,
         nodes
             .filter(manifest.getTrustees()::contains)
-            .map(node -> "%s (%s)".formatted(node, manifest.getIdentity(node).name()))
+            .map(node -> formatOperator(manifest, node))
             .collect(Collectors.joining(", ")));
   }
 
-  private static String formatRow(String label, String value) {
-    return value.isEmpty() ? "" : "%-15s%s\n".formatted(label + ":", value);
+  static String formatOperator(Manifest manifest, TrusteeId node) {
+    return "%s (%s)".formatted(node, manifest.getIdentity(node).name());
   }
 
-  private static String formatPastTime(long timeMs, Instant now) {
+  static String formatRow(String label, String value) {
+    return value.isEmpty()
+        ? ""
+        : label + ":" + value.indent(LABEL_WIDTH).substring(label.length() + 1);
+  }
+
+  static String formatPastTime(long timeMs, Instant now) {
     if (timeMs == 0) {
       return "none yet";
     }

@@ -9,6 +9,7 @@ import org.mixvote.cli.Main;
 import org.mixvote.cli.OutputOptions;
 import org.mixvote.cli.TallyText;
 import org.mixvote.cli.UsageException;
+import org.mixvote.client.status.ElectionStatus;
 import org.mixvote.election.manifest.Manifest;
 import org.mixvote.election.manifest.Timeouts;
 import org.mixvote.election.participant.AddressBook;
@@ -180,7 +181,7 @@ final class RehearsalOptions {
             report.receipts().missing(),
             report.refusedCastCount(),
             StatusText.formatNodes(
-                report.acceptedShuffles().stream().map(StatusText::toTrustee).toList()),
+                report.acceptedShuffles().stream().map(ElectionStatus.Node::toTrustee).toList()),
             report.castLatencyMs().p50(),
             report.castLatencyMs().p99(),
             report.castLatencyMs().max(),

@@ -4,6 +4,8 @@ import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 import org.mixvote.election.json.Json;
+import org.mixvote.election.participant.Role;
+import org.mixvote.election.participant.TrusteeId;
 import org.mixvote.election.result.NamedTally;
 
 /**
@@ -27,6 +29,7 @@ public record ElectionStatus(
     List<TrusteeStatus> trustees,
     List<CascadeStep> cascade,
     Waiting waiting,
+    Health health,
     @Nullable Result result) {
   public static final int FORMAT_VERSION = 1;
   public static final String PATH = "/v1/status";
@@ -53,7 +56,15 @@ public record ElectionStatus(
   public record TurnoutSample(long timeMs, long voterCount) {}
 
   /** A mixer or a replica. */
-  public record Node(String role, int index) {}
+  public record Node(String role, int index) {
+    public static Node of(TrusteeId trustee) {
+      return new Node(trustee.role().toString(), trustee.index());
+    }
+
+    public TrusteeId toTrustee() {
+      return new TrusteeId(Role.parse(role), index);
+    }
+  }
 
   /** A trustee's progress in each of its duties. */
   public record TrusteeStatus(

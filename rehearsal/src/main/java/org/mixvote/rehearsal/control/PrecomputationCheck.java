@@ -48,7 +48,7 @@ public final class PrecomputationCheck {
     List<TrusteeId> uncommitted =
         status.trustees().stream()
             .filter(trustee -> !DECIDED_COMMITMENTS.contains(trustee.commitment()))
-            .map(trustee -> StatusText.toTrustee(trustee.node()))
+            .map(trustee -> trustee.node().toTrustee())
             .filter(deployment::isRunning)
             .toList();
     if (!uncommitted.isEmpty()) {

@@ -8,7 +8,6 @@ import java.util.Collection;
 import java.util.List;
 import java.util.TreeMap;
 import org.mixvote.client.status.ElectionStatus;
-import org.mixvote.election.participant.Role;
 import org.mixvote.election.participant.TrusteeId;
 
 /** Puts parts of a status report into words. */
@@ -17,7 +16,8 @@ public final class StatusText {
 
   /** Returns the phase and who is awaited. */
   public static String describeWaiting(ElectionStatus status) {
-    List<TrusteeId> awaited = status.waiting().nodes().stream().map(StatusText::toTrustee).toList();
+    List<TrusteeId> awaited =
+        status.waiting().nodes().stream().map(ElectionStatus.Node::toTrustee).toList();
     return status.phase().replace('_', ' ')
         + (awaited.isEmpty() ? "" : ": waiting for " + formatNodes(awaited));
   }
@@ -34,9 +34,5 @@ public final class StatusText {
         .stream()
         .map(group -> group.getKey() + " " + group.getValue())
         .collect(joining(" and "));
-  }
-
-  public static TrusteeId toTrustee(ElectionStatus.Node node) {
-    return new TrusteeId(Role.parse(node.role()), node.index());
   }
 }

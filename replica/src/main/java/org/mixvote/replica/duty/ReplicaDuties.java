@@ -15,7 +15,6 @@ import org.mixvote.trustee.TrusteeDecorator;
 import org.mixvote.trustee.TrusteeOptions;
 import org.mixvote.trustee.duty.Duty;
 import org.mixvote.trustee.duty.DutyContext;
-import org.mixvote.trustee.node.AdminExtension;
 import org.mixvote.trustee.node.TrusteeNode;
 
 /**
@@ -31,7 +30,7 @@ public final class ReplicaDuties implements AutoCloseable {
     this.hasCheckedShares = hasCheckedShares;
   }
 
-  /** Starts the duties, which keep their files in {@code directory}, and the admin listener. */
+  /** Starts the duties, which keep their files in {@code directory}. */
   public static ReplicaDuties start(
       Vertx vertx,
       Manifest manifest,
@@ -39,8 +38,7 @@ public final class ReplicaDuties implements AutoCloseable {
       KeyFile key,
       Path directory,
       LocalBoard board,
-      TrusteeDecorator decorator,
-      AdminExtension admin)
+      TrusteeDecorator decorator)
       throws IOException {
 
     AtomicBoolean hasCheckedShares = new AtomicBoolean();
@@ -52,7 +50,7 @@ public final class ReplicaDuties implements AutoCloseable {
             decorator,
             context -> createDuties(context, board, hasCheckedShares::set));
     return new ReplicaDuties(
-        TrusteeNode.startTrustee(vertx, addresses, options, board, admin), hasCheckedShares);
+        TrusteeNode.startTrustee(vertx, addresses, options, board), hasCheckedShares);
   }
 
   /** Creates the duties, by name, that a replica has and a mixer has not. */
@@ -70,6 +68,10 @@ public final class ReplicaDuties implements AutoCloseable {
         new AccusationDuty(context, receivedShares, shareCheckListener),
         "result",
         new ResultDuty(context));
+  }
+
+  public Trustee getTrustee() {
+    return trustee;
   }
 
   /** Tells whether the election has ended, and the log names each sender of an invalid shard. */

@@ -24,13 +24,16 @@ import org.mixvote.election.state.cascade.Review;
 import org.mixvote.election.state.cascade.ReviewStatus;
 import org.mixvote.election.state.ceremony.Ceremony;
 import org.mixvote.election.state.time.Schedule;
+import org.mixvote.trustee.node.NodeMonitor;
 
 /** Builds the status document from a snapshot of the election and the board's status. */
 public final class StatusReporter {
   private final int replicaIndex;
   private final TurnoutHistory turnoutHistory;
+  private final NodeMonitor monitor;
 
-  public StatusReporter(int replicaIndex, TurnoutHistory turnoutHistory) {
+  public StatusReporter(int replicaIndex, TurnoutHistory turnoutHistory, NodeMonitor monitor) {
+    this.monitor = monitor;
     this.replicaIndex = replicaIndex;
     this.turnoutHistory = turnoutHistory;
   }
@@ -58,9 +61,11 @@ public final class StatusReporter {
         manifest.getTrustees().stream().map(trustee -> describeTrustee(snapshot, trustee)).toList(),
         snapshot.cascade().map(StatusReporter::describeCascade).orElse(List.of()),
         new ElectionStatus.Waiting(
-            waiting.trustees().stream().map(StatusReporter::convertToNode).toList(),
+            waiting.trustees().stream().map(Node::of).toList(),
             waiting.sinceTimeMs(),
             waiting.nextStep()),
+        new HealthReporter(replicaIndex, snapshot, board, monitor.collectObservations())
+            .buildHealth(),
         snapshot.getOutcome().map(outcome -> describeResult(snapshot, outcome)).orElse(null));
   }
 
@@ -81,7 +86,7 @@ public final class StatusReporter {
 
   private static TrusteeStatus describeTrustee(ElectionSnapshot snapshot, TrusteeId trustee) {
     return new TrusteeStatus(
-        convertToNode(trustee),
+        Node.of(trustee),
         describeCeremonyProgress(snapshot.getCeremony(trustee.role()), trustee.index()),
         snapshot.findCommitment(trustee).map(review -> formatName(review.status())).orElse("none"),
         snapshot.cascade().map(cascade -> formatName(cascade.getStatus(trustee))).orElse("none"),
@@ -110,7 +115,7 @@ public final class StatusReporter {
             .findShuffle(lease.holder())
             .filter(review -> review.getMessage().attempt() == lease.attempt());
     return new CascadeStep(
-        convertToNode(lease.holder()),
+        Node.of(lease.holder()),
         lease.attempt(),
         lease.startTimeMs(),
         leaseRecord.endTimeMs().isPresent() ? leaseRecord.endTimeMs().getAsLong() : null,
@@ -148,10 +153,6 @@ public final class StatusReporter {
                     tally.invalidBallotCount(),
                     tally.toNamedTallies(snapshot.manifest())))
         .orElseGet(() -> new ElectionStatus.Result(formatName(outcome), 0, 0, Map.of()));
-  }
-
-  private static Node convertToNode(TrusteeId trustee) {
-    return new Node(formatName(trustee.role()), trustee.index());
   }
 
   private static String formatName(Enum<?> constant) {

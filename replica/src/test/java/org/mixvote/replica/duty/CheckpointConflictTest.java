@@ -1,7 +1,6 @@
 package org.mixvote.replica.duty;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.nio.file.Files;
 import java.time.Duration;
@@ -33,7 +32,11 @@ class CheckpointConflictTest extends TrusteeFixture {
           .verify(MANIFEST.getLogIdentity());
     }
     stopTrustee(MIXER);
-    assertThatThrownBy(() -> startTrustee(MIXER)).hasMessageStartingWith("log.fork");
+    Files.delete(getDirectory(MIXER).resolve("checkpoint"));
+    startTrustee(MIXER);
+    assertThat(trustees.get(MIXER).getTermination()).isCompletedExceptionally();
+    assertThat(awaitAlarm(MIXER)).isEqualTo("log.fork");
+    assertThat(getInterceptor(MIXER).messages).isEmpty();
   }
 
   @Test

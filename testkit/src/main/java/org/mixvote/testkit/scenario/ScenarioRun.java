@@ -31,7 +31,6 @@ import org.mixvote.rehearsal.cluster.ClusterSizing;
 import org.mixvote.rehearsal.cluster.LocalDeployment;
 import org.mixvote.rehearsal.control.Deployment;
 import org.mixvote.rehearsal.control.Progress;
-import org.mixvote.rehearsal.control.StatusText;
 import org.mixvote.rehearsal.setup.RehearsalElection;
 import org.mixvote.rehearsal.workload.Workload;
 import org.mixvote.rehearsal.workload.WorkloadReader;
@@ -213,10 +212,7 @@ final class ScenarioRun {
                 step ->
                     step.attempt() >= ABANDONED_ATTEMPT
                         && step.outcome().equals("leased")
-                        && !injector
-                            .getActiveFaults(StatusText.toTrustee(step.node()))
-                            .faults()
-                            .isEmpty())
+                        && !injector.getActiveFaults(step.node().toTrustee()).faults().isEmpty())
         && !injector.hasUpcomingRecovery()) {
       throw new IOException(
           "the cascade is below its shuffle floor at attempt "
@@ -229,10 +225,10 @@ final class ScenarioRun {
     Set<TrusteeId> nodes = new TreeSet<>();
     streamCascadeSteps()
         .filter(step -> step.outcome().equals("expired"))
-        .forEach(step -> nodes.add(StatusText.toTrustee(step.node())));
+        .forEach(step -> nodes.add(step.node().toTrustee()));
     streamCascadeSteps()
         .filter(step -> step.outcome().equals("accepted"))
-        .forEach(step -> nodes.remove(StatusText.toTrustee(step.node())));
+        .forEach(step -> nodes.remove(step.node().toTrustee()));
     observer.findNewestStatus().map(ClusterObserver::listAwaitedNodes).ifPresent(nodes::addAll);
     manifest.getTrustees().stream()
         .filter(Predicate.not(new EnabledNodes()::isRunning))

@@ -2,8 +2,10 @@ package org.mixvote.trustee.mixer;
 
 import io.vertx.core.Vertx;
 import java.io.IOException;
+import java.time.Clock;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import org.mixvote.common.VerificationException;
 import org.mixvote.transport.Futures;
 import org.mixvote.transport.VertxFactory;
 import org.mixvote.transport.http.Router;
@@ -11,6 +13,7 @@ import org.mixvote.trustee.Trustee;
 import org.mixvote.trustee.TrusteeDecorator;
 import org.mixvote.trustee.TrusteeOptions;
 import org.mixvote.trustee.node.AdminExtension;
+import org.mixvote.trustee.node.NodeMonitor;
 import org.mixvote.trustee.node.ResourceStack;
 import org.mixvote.trustee.node.TrusteeNode;
 import org.mixvote.trustee.relay.BlobRelay;
@@ -23,6 +26,7 @@ public final class Mixer implements AutoCloseable {
 
   private final Trustee trustee;
   private final ResourceStack resources;
+  private final CompletableFuture<Void> closing = new CompletableFuture<>();
 
   private Mixer(Trustee trustee, ResourceStack resources) {
     this.trustee = trustee;
@@ -62,11 +66,19 @@ public final class Mixer implements AutoCloseable {
       resources.addResource(relay);
       RemoteBoard board = new RemoteBoard(vertx, configuration, relay);
       resources.addResource(board);
-      Trustee trustee =
-          TrusteeNode.startTrustee(
-              vertx, configuration.addresses(), options, board, AdminExtension.NONE);
+      Trustee trustee = TrusteeNode.startTrustee(vertx, configuration.addresses(), options, board);
       resources.addResource(trustee);
+      NodeMonitor monitor =
+          new NodeMonitor(
+              vertx,
+              configuration.manifest(),
+              configuration.addresses(),
+              configuration.key(),
+              Clock.systemUTC());
+      resources.addResource(monitor);
+      monitor.startMonitoring(trustee, configuration.dataDirectory(), AdminExtension.NONE);
       Router router = new Router();
+      monitor.addReportRoute(router);
       relay.addRoutes(router, decorator.relay());
       CheckpointRoute.addRoute(router, configuration.manifest(), trustee);
       TrusteeNode.startNodeListener(
@@ -89,14 +101,26 @@ public final class Mixer implements AutoCloseable {
     }
   }
 
-  /** Returns a future that completes on {@link #close}, or fails with the cause of an alarm. */
+  /**
+   * Returns a future that completes on {@link #close}, or fails with the cause of an alarm. After a
+   * fork a restart cannot help, so the mixer stays up to show its alarm and checkpoint to its
+   * peers.
+   */
   public CompletableFuture<Void> getTermination() {
-    return trustee.getTermination();
+    return trustee
+        .getTermination()
+        .exceptionallyCompose(
+            cause ->
+                cause instanceof VerificationException failed
+                        && failed.getCheckName().equals("log.fork")
+                    ? closing
+                    : CompletableFuture.failedFuture(cause));
   }
 
   /** Stops the duties, persists the newest checkpoint and unlocks the data directory. */
   @Override
   public void close() {
     resources.close();
+    closing.complete(null);
   }
 }

@@ -24,8 +24,9 @@ public final class AdminListener {
 
   private AdminListener() {}
 
-  /** Binds {@code address}, which must be a loopback address. */
-  static void start(Vertx vertx, Address address, NodeMonitor monitor) throws IOException {
+  /** Binds {@code address}, which must be a loopback address, until {@code vertx} closes. */
+  static void start(Vertx vertx, Address address, NodeMetrics metrics) throws IOException {
+    NodeMonitor monitor = metrics.monitor();
     RequestLimit limit = new RequestLimit("admin", MAXIMUM_REQUEST_COUNT);
     Router router =
         new Router()
@@ -34,7 +35,7 @@ public final class AdminListener {
                 limit,
                 _ ->
                     CompletableFuture.completedFuture(
-                        Response.ofJson(Json.encode(monitor.trustee().getStatus()))))
+                        Response.ofJson(Json.encode(metrics.trustee().getStatus()))))
             .addGet("/healthz", limit, _ -> answerProbe("alarm", monitor.findHealthProblem()))
             .addGet(
                 READINESS_PATH,
@@ -44,8 +45,8 @@ public final class AdminListener {
                 "/metrics",
                 limit,
                 RouteHandler.runOn(
-                    Thread::startVirtualThread, _ -> monitor.collectMetrics().toResponse()));
-    monitor.extension().addRoutes(router);
+                    Thread::startVirtualThread, _ -> metrics.collectMetrics().toResponse()));
+    metrics.extension().addRoutes(router);
     HttpServerOptions options =
         new HttpServerOptions().setHost(address.host()).setPort(address.port());
     Futures.await(HttpListener.start(vertx, options, router, ListenerLimits.ADMIN));

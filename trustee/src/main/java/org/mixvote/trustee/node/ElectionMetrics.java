@@ -28,10 +28,7 @@ final class ElectionMetrics {
     metrics.addGauge(
         "log_entries", "Certified log entries that the trustee has applied.", snapshot.logSize());
     metrics.addTime("board", "The time of the newest certified tick.", snapshot.clock().timeMs());
-    metrics.addTime(
-        "opening", "The scheduled opening of the polls.", snapshot.schedule().openingTimeMs());
-    metrics.addTime(
-        "closing", "The scheduled close of the polls.", snapshot.schedule().closingTimeMs());
+    addSchedule(snapshot.schedule().openingTimeMs(), snapshot.schedule().closingTimeMs(), metrics);
     metrics.addGauge("eligible_voters", "The size of the roll.", snapshot.manifest().getRollSize());
     metrics.addGauge(
         "participating_voters", "Credentials that have voted.", snapshot.turnout().voterCount());
@@ -47,6 +44,11 @@ final class ElectionMetrics {
         "awaited_trustees", "Trustees that the election waits for.", waiting.trustees().size());
     metrics.addTime("wait_start", "The start of the current wait.", waiting.sinceTimeMs());
     collectCascadeMetrics(snapshot, metrics);
+  }
+
+  static void addSchedule(long openingTimeMs, long closingTimeMs, MetricSet metrics) {
+    metrics.addTime("opening", "The scheduled opening of the polls.", openingTimeMs);
+    metrics.addTime("closing", "The scheduled close of the polls.", closingTimeMs);
   }
 
   private static void collectCascadeMetrics(ElectionSnapshot snapshot, MetricSet metrics) {

@@ -1,82 +1,143 @@
 package org.mixvote.trustee.node;
 
+import io.vertx.core.Vertx;
 import java.io.IOException;
-import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Clock;
+import java.util.Map;
 import java.util.Optional;
+import java.util.OptionalLong;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicReference;
+import org.mixvote.common.VerificationException;
+import org.mixvote.election.json.Json;
+import org.mixvote.election.manifest.Manifest;
 import org.mixvote.election.manifest.Timeouts;
+import org.mixvote.election.participant.Address;
 import org.mixvote.election.participant.AddressSource;
+import org.mixvote.election.participant.KeyFile;
 import org.mixvote.election.participant.TrusteeId;
 import org.mixvote.election.state.ElectionSnapshot;
+import org.mixvote.transport.http.RequestLimit;
+import org.mixvote.transport.http.Response;
+import org.mixvote.transport.http.Router;
 import org.mixvote.trustee.Trustee;
-import org.mixvote.trustee.TrusteeOptions;
-import org.mixvote.trustee.TrusteeStatus;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
-/** The health, readiness and metrics of a mixer or replica. */
-record NodeMonitor(
-    Trustee trustee, TrusteeOptions options, AddressSource addresses, AdminExtension extension) {
+/**
+ * The health of a mixer or replica, and what it observes of its peers. Its probes, its metrics, its
+ * report to peers and the status document all take their answers from here.
+ */
+public final class NodeMonitor implements AutoCloseable {
+  private static final Logger LOGGER = LoggerFactory.getLogger(NodeMonitor.class);
+
   /** Added to the manifest's clock skew and tick interval. */
   private static final long MAXIMUM_LAG_MS = 30_000;
 
+  private final Vertx vertx;
+  private final Manifest manifest;
+  private final AddressSource addresses;
+  private final TrusteeId self;
+  private final Clock clock;
+  private final PeerMonitor peers;
+  private final AtomicReference<Observation> ownObservation;
+  private volatile AdminExtension extension = AdminExtension.NONE;
+  private volatile Optional<Trustee> trustee = Optional.empty();
+
+  /** Creates a monitor that reports a node as not ready until {@link #startMonitoring}. */
+  public NodeMonitor(
+      Vertx vertx, Manifest manifest, AddressSource addresses, KeyFile key, Clock clock) {
+    this.vertx = vertx;
+    this.manifest = manifest;
+    this.addresses = addresses;
+    this.clock = clock;
+    self = manifest.requireTrustee(key);
+    peers = new PeerMonitor(vertx, manifest, addresses, key, clock);
+    ownObservation = new AtomicReference<>(Observation.createInitial(clock.millis()));
+  }
+
+  /** Serves this node's report on its node listener. */
+  public void addReportRoute(Router nodeRouter) {
+    nodeRouter.addGet(
+        NodeReport.PATH,
+        new RequestLimit("health", 2 * manifest.getTrustees().size()),
+        _ ->
+            CompletableFuture.completedFuture(
+                Response.ofJson(Json.encode(observeSelf().result().report().orElseThrow()))));
+  }
+
+  /** Starts the probes, and the admin listener if the node has an address for it. */
+  public void startMonitoring(
+      Trustee startedTrustee, Path dataDirectory, AdminExtension roleExtension) throws IOException {
+    extension = roleExtension;
+    trustee = Optional.of(startedTrustee);
+    LOGGER.info("{} runs release {}", self, Release.VERSION);
+    peers.startProbing();
+    Optional<Address> adminAddress = addresses.getAddressBook().findAdminAddress(self);
+    if (adminAddress.isPresent()) {
+      AdminListener.start(
+          vertx,
+          adminAddress.get(),
+          new NodeMetrics(this, manifest, startedTrustee, dataDirectory, addresses, roleExtension));
+    }
+  }
+
+  /** Returns the observations of this node and of each peer that it probes. */
+  public Map<TrusteeId, Observation> collectObservations() {
+    Map<TrusteeId, Observation> observations = peers.copyObservations();
+    observations.put(self, observeSelf());
+    return observations;
+  }
+
+  @Override
+  public void close() {
+    peers.close();
+  }
+
   /** Returns the alarm, which the node does not recover from by itself. */
   Optional<String> findHealthProblem() {
-    return Optional.ofNullable(trustee.getStatus().alarm());
+    return findAlarm().map(Throwable::toString);
   }
 
   Optional<String> findReadinessProblem() {
     return findHealthProblem().or(extension::findReadinessProblem).or(this::findLag);
   }
 
-  MetricSet collectMetrics() throws IOException {
-    TrusteeStatus status = trustee.getStatus();
-    MetricSet metrics = new MetricSet();
-    metrics.addFlag(
-        "ready",
-        "Whether /readyz succeeds.",
-        findReadinessProblem().isEmpty(),
-        "role",
-        status.role().toString(),
-        "index",
-        String.valueOf(status.index()));
-    metrics.addFlag("alarm", "Whether an alarm has stopped the trustee.", status.alarm() != null);
-    metrics.addFlag(
-        "addresses_stale",
-        "Whether the addresses file's current content was refused.",
-        addresses.isStale());
-    metrics.addFlag(
-        "precomputation_finished",
-        "Whether this trustee is prepared for the cascade.",
-        status.precomputationFinished());
-    metrics.addGauge(
-        "verified_commitments",
-        "Commitments that this trustee has verified.",
-        status.verifiedCommitmentCount());
-    metrics.addGauge(
-        "verified_shuffles",
-        "Shuffles that this trustee has verified.",
-        status.verifiedShuffleCount());
-    metrics.addCounter(
-        "duty_failures",
-        "Local failures after which a duty was retried.",
-        trustee.getDutyFailureCount());
-    metrics.addGauge(
-        "disk_free_bytes",
-        "Usable space in the data directory.",
-        Files.getFileStore(options.directory()).getUsableSpace());
-    TrusteeId self = new TrusteeId(status.role(), status.index());
-    trustee
-        .findNewestSnapshot()
-        .ifPresent(snapshot -> ElectionMetrics.collectMetrics(snapshot, self, metrics));
-    extension.collectMetrics(metrics);
-    return metrics;
+  private Observation observeSelf() {
+    String alarm =
+        findAlarm()
+            .map(
+                cause ->
+                    cause instanceof VerificationException failed
+                        ? failed.getCheckName()
+                        : "internal_error")
+            .orElse(null);
+    NodeReport report =
+        new NodeReport(
+            manifest.getElectionId(),
+            Release.VERSION,
+            findReadinessProblem().isEmpty(),
+            alarm,
+            clock.millis());
+    PeerProbe.Result result = PeerProbe.Result.ofReport(report, OptionalLong.of(0));
+    return ownObservation.updateAndGet(previous -> previous.withResult(result, report.timeMs()));
+  }
+
+  private Optional<Throwable> findAlarm() {
+    return trustee
+        .map(Trustee::getTermination)
+        .filter(CompletableFuture::isCompletedExceptionally)
+        .map(CompletableFuture::exceptionNow);
   }
 
   private Optional<String> findLag() {
-    Optional<ElectionSnapshot> snapshot = trustee.findNewestSnapshot();
+    Optional<ElectionSnapshot> snapshot = trustee.flatMap(Trustee::findNewestSnapshot);
     if (snapshot.isEmpty()) {
       return Optional.of("the node has no certified checkpoint yet");
     }
-    Timeouts timeouts = options.manifest().getTimeouts();
-    long lagMs = System.currentTimeMillis() - snapshot.get().clock().timeMs();
+    Timeouts timeouts = manifest.getTimeouts();
+    long lagMs = clock.millis() - snapshot.get().clock().timeMs();
     return lagMs > MAXIMUM_LAG_MS + timeouts.clockSkewMs() + timeouts.tickIntervalMs()
         ? Optional.of("the node's newest tick is " + lagMs / 1000 + " s old")
         : Optional.empty();

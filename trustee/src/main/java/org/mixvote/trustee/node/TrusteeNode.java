@@ -9,7 +9,6 @@ import org.mixvote.election.manifest.Manifest;
 import org.mixvote.election.participant.Address;
 import org.mixvote.election.participant.AddressSource;
 import org.mixvote.election.participant.KeyFile;
-import org.mixvote.election.participant.TrusteeId;
 import org.mixvote.tlog.key.VerifyingKey;
 import org.mixvote.transport.Futures;
 import org.mixvote.transport.NodeTls;
@@ -42,30 +41,19 @@ public final class TrusteeNode {
     return Futures.await(HttpListener.start(vertx, options, router, ListenerLimits.NODE));
   }
 
-  /**
-   * Starts the trustee, its checkpoint comparison and, if it has an address, its admin listener.
-   * The listener runs until {@code vertx} closes, so it can still report an alarm.
-   */
+  /** Starts the trustee and its checkpoint comparison. */
   public static Trustee startTrustee(
-      Vertx vertx,
-      AddressSource addresses,
-      TrusteeOptions options,
-      TrusteeBoard board,
-      AdminExtension extension)
+      Vertx vertx, AddressSource addresses, TrusteeOptions options, TrusteeBoard board)
       throws IOException {
-    TrusteeId self = options.manifest().requireTrustee(options.key());
-    Address adminAddress = addresses.getAddressBook().findAdminAddress(self).orElse(null);
+
     Trustee trustee = Trustee.start(options, board);
     try {
       trustee.startCheckpointComparison(
           new PeerCheckpoints(vertx, options.manifest(), addresses, options.key().getSigningKey()),
           CHECKPOINT_COMPARISON_INTERVAL);
-      if (adminAddress != null) {
-        AdminListener.start(
-            vertx, adminAddress, new NodeMonitor(trustee, options, addresses, extension));
-      }
+
       return trustee;
-    } catch (IOException | RuntimeException exception) {
+    } catch (RuntimeException exception) {
       trustee.close();
       throw exception;
     }

@@ -60,7 +60,6 @@ public final class TrusteeDirectory implements Closeable {
             directory, lockChannel, new RecordFiles(directory, electionId, trustee));
     try {
       opened.acquireLock();
-      opened.requireNoForkEvidence();
       if (opened.readBindings().isEmpty()) {
         opened.writeBindings(List.of());
       }
@@ -117,12 +116,22 @@ public final class TrusteeDirectory implements Closeable {
     records.writeRecord(CHECKPOINT_FILE, checkpoint::encode);
   }
 
-  /** Stores both checkpoints as signed notes. The directory cannot be opened while they exist. */
+  /** Stores both checkpoints as signed notes. The trustee does nothing while they exist. */
   public void writeForkEvidence(ForkException fork, LogIdentity identity) throws IOException {
     Path evidenceDirectory = directory.resolve(FORK_EVIDENCE_DIRECTORY);
     DurableFiles.createDirectories(evidenceDirectory);
     DurableFiles.writeFile(evidenceDirectory.resolve("first"), fork.getFirst().toNote(identity));
     DurableFiles.writeFile(evidenceDirectory.resolve("second"), fork.getSecond().toNote(identity));
+  }
+
+  /** Returns the alarm of a trustee whose {@code directory} holds the evidence of a fork. */
+  public static Optional<VerificationException> findForkAlarm(Path directory) {
+    return Optional.of(directory.resolve(FORK_EVIDENCE_DIRECTORY))
+        .filter(Files::exists)
+        .map(
+            evidence ->
+                new VerificationException(
+                    "log.fork", "the board signed the conflicting checkpoints in " + evidence));
   }
 
   @Override
@@ -138,14 +147,6 @@ public final class TrusteeDirectory implements Closeable {
       }
     } catch (OverlappingFileLockException exception) {
       throw new IOException(message, exception);
-    }
-  }
-
-  private void requireNoForkEvidence() {
-    Path evidenceDirectory = directory.resolve(FORK_EVIDENCE_DIRECTORY);
-    if (Files.exists(evidenceDirectory)) {
-      throw new VerificationException(
-          "log.fork", "the board signed the conflicting checkpoints in " + evidenceDirectory);
     }
   }
 

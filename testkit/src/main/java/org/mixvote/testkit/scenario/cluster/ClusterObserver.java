@@ -23,7 +23,6 @@ import org.mixvote.election.participant.Address;
 import org.mixvote.election.participant.AddressBook;
 import org.mixvote.election.participant.TrusteeId;
 import org.mixvote.election.state.Phase;
-import org.mixvote.rehearsal.control.StatusText;
 import org.mixvote.transport.Futures;
 import org.mixvote.transport.VertxFactory;
 import org.mixvote.transport.http.HttpEndpoint;
@@ -53,7 +52,7 @@ public final class ClusterObserver implements AutoCloseable {
   }
 
   public static List<TrusteeId> listAwaitedNodes(ElectionStatus status) {
-    return status.waiting().nodes().stream().map(StatusText::toTrustee).toList();
+    return status.waiting().nodes().stream().map(ElectionStatus.Node::toTrustee).toList();
   }
 
   /** Reads the replica's checkpoint, and records it if it differs from the previous one. */

@@ -1,0 +1,44 @@
+package org.mixvote.client.status;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import org.mixvote.client.status.Health.NodeHealth;
+import org.mixvote.election.participant.TrusteeId;
+
+/** Decides from one replica's status whether the election would survive one more failure. */
+public final class Readiness {
+  private Readiness() {}
+
+  /** Returns the reasons why it would not, or an empty list. */
+  public static List<String> listProblems(ElectionStatus status) {
+    List<String> problems = new ArrayList<>();
+    Health health = status.health();
+    if (!status.replica().availability().equals("ready")) {
+      problems.add("the source is not ready");
+    }
+    for (NodeHealth node : health.nodes()) {
+      TrusteeId trustee = node.node().toTrustee();
+      if (node.alarm() != null) {
+        problems.add(trustee + " reports an alarm");
+      }
+      if (Objects.equals(node.duplicateKey(), true)) {
+        problems.add("the key of " + trustee + " runs twice");
+      }
+      if (node.release() != null && !node.release().equals(health.release())) {
+        problems.add(trustee + " runs another release");
+      }
+    }
+    health.margins().stream()
+        .filter(margin -> !margin.hasMargin())
+        .forEach(
+            margin ->
+                problems.add(
+                    "%s %ss for %s"
+                        .formatted(
+                            margin.countSpareMembers() < 0 ? "too few" : "no spare",
+                            margin.role(),
+                            margin.threshold())));
+    return problems;
+  }
+}

@@ -1,0 +1,116 @@
+package org.mixvote.replica;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.function.Predicate;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+import org.mixvote.client.status.ElectionStatus;
+import org.mixvote.client.status.Health.Margin;
+import org.mixvote.client.status.Health.NodeHealth;
+import org.mixvote.client.status.Health.State;
+import org.mixvote.client.status.Health.Threshold;
+import org.mixvote.client.status.Readiness;
+import org.mixvote.client.status.StatusClient;
+import org.mixvote.election.manifest.Manifest;
+import org.mixvote.election.participant.Role;
+import org.mixvote.election.participant.TrusteeId;
+import org.mixvote.election.testing.TestElection;
+import org.mixvote.transport.http.HttpEndpoint;
+import org.mixvote.trustee.mixer.Mixer;
+import org.mixvote.trustee.mixer.MixerConfiguration;
+import org.mixvote.trustee.node.Release;
+
+/** What the status document of a real replica says about the nodes around it. */
+@Timeout(300)
+class NodeHealthTest {
+  private static final TrusteeId MIXER = TrusteeId.ofMixer(0);
+
+  @TempDir private Path directory;
+
+  @Test
+  void showsAStoppedMixerAndForkAlarmsThatSurviveARestart() throws Exception {
+    try (LocalElection local = new LocalElection(directory, 1)) {
+      Replica replica = local.startReplica(0);
+      assertThat(Readiness.listProblems(waitForStatus(local, _ -> true)))
+          .contains("too few mixers for ceremony");
+      Mixer mixer = local.startMixer();
+      ElectionStatus healthy =
+          waitForStatus(
+              local,
+              status ->
+                  status.phase().equals("voting") && Readiness.listProblems(status).isEmpty());
+      assertThat(getNode(healthy, MIXER).release()).isEqualTo(Release.VERSION);
+      assertThat(getNode(healthy, MIXER).missedCeremony()).isFalse();
+
+      mixer.close();
+      ElectionStatus stopped =
+          waitForStatus(local, status -> getNode(status, MIXER).state() == State.UNREACHABLE);
+      assertThat(getNode(stopped, MIXER).sinceTimeMs())
+          .isGreaterThan(getNode(healthy, MIXER).sinceTimeMs());
+      assertThat(stopped.health().margins())
+          .contains(new Margin(Threshold.DECRYPTION, Role.MIXER, 0, 1, 1));
+
+      replica.close();
+      Files.createDirectory(directory.resolve("mixer/fork-evidence"));
+      Files.createDirectory(directory.resolve("replica-0/trustee/fork-evidence"));
+      mixer = local.startMixer();
+      local.startReplica(0);
+      ElectionStatus alarmed =
+          waitForStatus(
+              local,
+              status ->
+                  getNode(status, MIXER).alarm() != null
+                      && status.replica().availability().equals("ready"));
+      assertThat(alarmed.health().nodes())
+          .map(NodeHealth::alarm)
+          .containsExactly("log.fork", "log.fork");
+      assertThat(alarmed.health().nodes()).map(NodeHealth::state).containsOnly(State.NOT_READY);
+      assertThat(mixer.getTermination()).isNotDone();
+    }
+  }
+
+  @Test
+  void mixerOfAnotherElectionWithTheSameKeysDoesNotCount() throws Exception {
+    try (LocalElection local = new LocalElection(directory, 1)) {
+      TestElection election = local.getElection();
+      Manifest otherManifest = new TestElection(1, 1, 10).getManifest();
+      try (var _ =
+          Mixer.start(
+              new MixerConfiguration(
+                  otherManifest,
+                  local.getAddresses(),
+                  election.getKey(MIXER),
+                  directory.resolve("other")))) {
+        local.startReplica(0);
+        ElectionStatus probed =
+            waitForStatus(local, status -> getNode(status, MIXER).state() != State.UNREACHABLE);
+        assertThat(getNode(probed, MIXER).state()).isEqualTo(State.OTHER_ELECTION);
+        assertThat(Readiness.listProblems(probed)).contains("too few mixers for ceremony");
+      }
+    }
+  }
+
+  private static NodeHealth getNode(ElectionStatus status, TrusteeId trustee) {
+    return status.health().nodes().stream()
+        .filter(node -> node.node().toTrustee().equals(trustee))
+        .findFirst()
+        .orElseThrow();
+  }
+
+  private static ElectionStatus waitForStatus(
+      LocalElection local, Predicate<ElectionStatus> condition) throws InterruptedException {
+    try (HttpEndpoint endpoint = local.openEndpoint(0)) {
+      while (true) {
+        ElectionStatus status = StatusClient.fetchStatus(endpoint, LocalElection.TIMEOUT).join();
+        if (condition.test(status)) {
+          return status;
+        }
+        Thread.sleep(100);
+      }
+    }
+  }
+}

@@ -1,0 +1,29 @@
+package org.mixvote.trustee.node;
+
+import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
+import org.mixvote.common.Hash;
+import org.mixvote.common.MalformedDataException;
+
+/**
+ * What a node tells the other trustees about itself.
+ *
+ * @param ready whether its {@code /readyz} succeeds
+ * @param alarm the name of the check that has stopped its trustee
+ * @param timeMs the time of its own clock
+ */
+public record NodeReport(
+    Hash electionId, String release, boolean ready, @Nullable String alarm, long timeMs) {
+  static final String PATH = "/health";
+  static final int MAXIMUM_BYTE_COUNT = 1024;
+
+  /** Replicas publish these values, so a peer must not be able to write sentences in them. */
+  private static final Pattern IDENTIFIER = Pattern.compile("[\\w.+-]{1,48}");
+
+  public NodeReport {
+    if (!IDENTIFIER.matcher(release).matches()
+        || (alarm != null && !IDENTIFIER.matcher(alarm).matches())) {
+      throw new MalformedDataException("release and alarm must match " + IDENTIFIER);
+    }
+  }
+}

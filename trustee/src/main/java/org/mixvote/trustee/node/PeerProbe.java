@@ -1,0 +1,102 @@
+package org.mixvote.trustee.node;
+
+import io.vertx.core.Vertx;
+import io.vertx.core.http.HttpClientOptions;
+import java.io.IOException;
+import java.time.Clock;
+import java.time.Duration;
+import java.util.Optional;
+import java.util.OptionalLong;
+import java.util.concurrent.CompletableFuture;
+import org.mixvote.client.status.Health.State;
+import org.mixvote.common.Hash;
+import org.mixvote.election.json.Json;
+import org.mixvote.election.manifest.Manifest;
+import org.mixvote.election.participant.AddressSource;
+import org.mixvote.election.participant.TrusteeId;
+import org.mixvote.transport.Futures;
+import org.mixvote.transport.NodeTls;
+import org.mixvote.transport.http.HttpEndpoint;
+import org.mixvote.transport.http.Response;
+
+/** Requests one trustee's report over mutual TLS. Running nodes and preflight both use it. */
+public final class PeerProbe implements AutoCloseable {
+  private static final Duration REQUEST_TIMEOUT = Duration.ofSeconds(15);
+
+  /** A clock offset is exact to within half of the round trip. */
+  private static final long MAXIMUM_TIMED_ROUND_TRIP_MS = 1000;
+
+  /**
+   * The outcome of one request.
+   *
+   * @param clockOffsetMs the peer's time minus this node's, if the round trip was short
+   * @param failure why there is no report
+   */
+  public record Result(
+      State state,
+      Optional<NodeReport> report,
+      OptionalLong clockOffsetMs,
+      Optional<Throwable> failure) {
+    static Result ofReport(NodeReport report, OptionalLong clockOffsetMs) {
+      return new Result(
+          report.ready() && report.alarm() == null ? State.READY : State.NOT_READY,
+          Optional.of(report),
+          clockOffsetMs,
+          Optional.empty());
+    }
+
+    static Result ofFailure(State state, Throwable failure) {
+      return new Result(state, Optional.empty(), OptionalLong.empty(), Optional.of(failure));
+    }
+  }
+
+  private final Hash electionId;
+  private final Clock clock;
+  private final HttpEndpoint endpoint;
+
+  public PeerProbe(
+      Vertx vertx,
+      Manifest manifest,
+      AddressSource addresses,
+      NodeTls tls,
+      TrusteeId peer,
+      Clock clock) {
+    this.clock = clock;
+    electionId = manifest.getElectionId();
+    HttpClientOptions options =
+        tls.configureClient(new HttpClientOptions(), manifest.getIdentity(peer).signingKey());
+    endpoint =
+        HttpEndpoint.openNode(vertx, addresses.getNodeUrl(peer), options, 1)
+            .followAddress(() -> addresses.getNodeUrl(peer));
+  }
+
+  /** Returns a future that never fails. */
+  public CompletableFuture<Result> probePeer() {
+    long startTimeMs = clock.millis();
+    return endpoint
+        .get(NodeReport.PATH, NodeReport.MAXIMUM_BYTE_COUNT, REQUEST_TIMEOUT)
+        .thenApply(response -> evaluateResponse(response, startTimeMs))
+        .exceptionally(failure -> Result.ofFailure(State.UNREACHABLE, Futures.unwrap(failure)));
+  }
+
+  @Override
+  public void close() {
+    endpoint.close();
+  }
+
+  private Result evaluateResponse(Response response, long startTimeMs) {
+    long roundTripMs = clock.millis() - startTimeMs;
+    NodeReport report = Json.decodeIgnoringUnknownKeys(response.getBody(), NodeReport.class);
+    if (!report.electionId().equals(electionId)) {
+      return Result.ofFailure(
+          State.OTHER_ELECTION,
+          new IOException(
+              "it runs election %s, expected %s".formatted(report.electionId(), electionId)));
+    }
+    return Result.ofReport(
+        report,
+        roundTripMs > MAXIMUM_TIMED_ROUND_TRIP_MS
+            ? OptionalLong.empty()
+            : OptionalLong.of(report.timeMs() - startTimeMs - roundTripMs / 2));
+  }
+}
