@@ -27,6 +27,7 @@ import org.mixvote.election.state.ElectionSnapshot;
 import org.mixvote.election.state.ElectionState;
 import org.mixvote.math.Parallelism;
 import org.mixvote.replica.api.CastingWarmUp;
+import org.mixvote.replica.api.FinalLog;
 import org.mixvote.replica.api.ReplicaApi;
 import org.mixvote.replica.api.TransferThrottle;
 import org.mixvote.replica.data.DataService;
@@ -131,11 +132,15 @@ public final class Replica implements AutoCloseable {
     ElectionState state = new ElectionState(manifest, roll);
     CertifiedViews views = new CertifiedViews();
     TurnoutHistory turnoutHistory = new TurnoutHistory();
+    FinalLog finalLog = new FinalLog();
     Consumer<ElectionSnapshot> snapshotListener = views::recordSnapshot;
     Board board =
         openBoard(
             new ElectionStateMachine(
-                state, snapshotListener.andThen(turnoutHistory::recordSnapshot)),
+                state,
+                snapshotListener
+                    .andThen(turnoutHistory::recordSnapshot)
+                    .andThen(finalLog::recordSnapshot)),
             decorator,
             clock);
 
@@ -151,7 +156,8 @@ public final class Replica implements AutoCloseable {
             key,
             roll,
             getBlobDirectory(directory),
-            new DataService.LocalState(board, state::getSnapshot, board::isReady));
+            new DataService.LocalState(
+                board, state::getSnapshot, () -> board.isReady() || finalLog.isCertified(board)));
     resources.addResource(data);
     board.addCheckpointListener(data::recordCheckpoint);
     board.addCheckpointListener(views::recordCheckpoint);
@@ -164,7 +170,7 @@ public final class Replica implements AutoCloseable {
     resources.addResource(monitor);
     StatusReporter reporter =
         new StatusReporter(configuration.getReplicaIndex(), turnoutHistory, monitor);
-    ReplicaApi api = createApi(board, state, reporter);
+    ReplicaApi api = createApi(board, state, finalLog, reporter);
     monitor.addReportRoute(api.getNodeRouter());
     addRoutes(api, data, state);
     data.getRelay().addRoutes(api.getNodeRouter(), decorator.trustee().relay());
@@ -237,8 +243,9 @@ public final class Replica implements AutoCloseable {
             page -> page.addRoutes(api.getPublicRouter(), manifest.getElectionId(), publicUrls));
   }
 
-  private ReplicaApi createApi(Board board, ElectionState state, StatusReporter reporter) {
-    ReplicaApi api = new ReplicaApi(board, state, configuration.key(), reporter);
+  private ReplicaApi createApi(
+      Board board, ElectionState state, FinalLog finalLog, StatusReporter reporter) {
+    ReplicaApi api = new ReplicaApi(board, state, finalLog, configuration.key(), reporter);
     resources.addResource(api);
     api.addCounter(
         "voting", () -> board.getStatus().participation() == Participation.VOTING ? 1 : 0);

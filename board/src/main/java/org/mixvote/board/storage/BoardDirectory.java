@@ -77,7 +77,7 @@ final class BoardDirectory implements AutoCloseable {
   /**
    * RocksDB itself deletes the extracted library only at a normal exit, so SIGKILL would leak it.
    */
-  private static void loadNativeLibrary(Path extractionDirectory) throws IOException {
+  static void loadNativeLibrary(Path extractionDirectory) throws IOException {
     Files.createDirectories(extractionDirectory);
     try {
       NativeLibraryLoader.getInstance()

@@ -26,12 +26,14 @@ import org.mixvote.transport.http.Response;
 /** Builds receipts and signed statements once a certified checkpoint covers them. */
 final class AnswerBuilder {
   private final Board board;
+  private final FinalLog finalLog;
   private final LogIdentity identity;
   private final int replicaIndex;
   private final SigningKey signingKey;
 
-  AnswerBuilder(Board board, Manifest manifest, KeyFile key) {
+  AnswerBuilder(Board board, FinalLog finalLog, Manifest manifest, KeyFile key) {
     this.board = board;
+    this.finalLog = finalLog;
     this.identity = manifest.getLogIdentity();
     this.replicaIndex = manifest.requireIndex(key);
     this.signingKey = key.getSigningKey();
@@ -62,10 +64,11 @@ final class AnswerBuilder {
             executor);
   }
 
-  /** Signs that {@code statement} is true of the first {@code logSize} entries. */
+  /** Signs that {@code statement} is true of the first {@code appliedLogSize} entries. */
   CompletableFuture<SignedStatement> signStatement(
-      Request request, Statement statement, long logSize, Executor executor) {
+      Request request, Statement statement, long appliedLogSize, Executor executor) {
     long clientLogSize = FreshnessGate.getClientLogSize(request);
+    long logSize = Math.max(clientLogSize, finalLog.getStatementLogSize(board, appliedLogSize));
     Hash nonce =
         request
             .getQueryParameter("nonce")

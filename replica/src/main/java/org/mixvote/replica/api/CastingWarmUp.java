@@ -73,7 +73,7 @@ public final class CastingWarmUp implements AutoCloseable {
   CastingWarmUp(Board board, ElectionState state, KeyFile key) {
     this.board = board;
     this.state = state;
-    this.answers = new AnswerBuilder(board, state.getSnapshot().manifest(), key);
+    this.answers = new AnswerBuilder(board, new FinalLog(), state.getSnapshot().manifest(), key);
   }
 
   /**

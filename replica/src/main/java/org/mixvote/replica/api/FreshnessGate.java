@@ -21,11 +21,13 @@ final class FreshnessGate {
 
   private final Board board;
   private final ElectionState state;
+  private final FinalLog finalLog;
   private final Semaphore waitPermits = new Semaphore(MAXIMUM_WAITING_REQUEST_COUNT);
 
-  FreshnessGate(Board board, ElectionState state) {
+  FreshnessGate(Board board, ElectionState state, FinalLog finalLog) {
     this.board = board;
     this.state = state;
+    this.finalLog = finalLog;
   }
 
   /** Returns the newest log size that the client has seen. */
@@ -46,7 +48,7 @@ final class FreshnessGate {
 
   private void requireReadyBoard() {
     Availability availability = Availability.from(board.getStatus());
-    if (availability != Availability.READY) {
+    if (availability != Availability.READY && !finalLog.isCertified(board)) {
       throw new HttpStatusException(503, availability.getCode(), availability.getDescription());
     }
   }

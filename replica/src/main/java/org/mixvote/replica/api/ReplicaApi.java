@@ -31,7 +31,12 @@ public final class ReplicaApi implements AutoCloseable {
   private final EntryAdmission entryAdmission;
   private final BallotAdmission ballotAdmission;
 
-  public ReplicaApi(Board board, ElectionState state, KeyFile key, StatusReporter statusReporter) {
+  public ReplicaApi(
+      Board board,
+      ElectionState state,
+      FinalLog finalLog,
+      KeyFile key,
+      StatusReporter statusReporter) {
     Manifest manifest = state.getSnapshot().manifest();
     entryAdmission = new EntryAdmission(board, state, executors.admission());
     ballotAdmission =
@@ -43,8 +48,8 @@ public final class ReplicaApi implements AutoCloseable {
             executors.admission(),
             BallotAdmission.SHEDDING_THRESHOLD);
 
-    FreshnessGate gate = new FreshnessGate(board, state);
-    AnswerBuilder answers = new AnswerBuilder(board, manifest, key);
+    FreshnessGate gate = new FreshnessGate(board, state, finalLog);
+    AnswerBuilder answers = new AnswerBuilder(board, finalLog, manifest, key);
     new VoterRoutes(board, state, ballotAdmission, answers, executors)
         .addRoutes(publicRouter, gate);
     EntryRoutes entryRoutes = new EntryRoutes(entryAdmission, answers, executors);

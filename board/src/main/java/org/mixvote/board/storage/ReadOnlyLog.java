@@ -1,0 +1,68 @@
+package org.mixvote.board.storage;
+
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Optional;
+import java.util.OptionalLong;
+import org.mixvote.common.Hash;
+import org.mixvote.tlog.LogReader;
+import org.mixvote.tlog.checkpoint.CertifiedCheckpoint;
+
+/**
+ * The log in a board directory, as of its last readable write. It neither locks nor changes the
+ * directory, which may be a backup on a read-only medium.
+ */
+public final class ReadOnlyLog implements LogReader, AutoCloseable {
+  private final Database database;
+  private final StoredLog log;
+  private final Optional<CertifiedCheckpoint> checkpoint;
+
+  private ReadOnlyLog(Database database) {
+    this.database = database;
+    log = new StoredLog(database);
+    checkpoint =
+        StoredRecords.findRecord(database, StoreKey.CHECKPOINT, CertifiedCheckpoint::decode);
+  }
+
+  public static ReadOnlyLog open(Path boardDirectory) throws IOException {
+    BoardDirectory.loadNativeLibrary(Files.createTempDirectory("mixvote-rocksdb"));
+    try {
+      Database database = Database.openForSalvage(BoardDirectory.getDatabasePath(boardDirectory));
+      try {
+        return new ReadOnlyLog(database);
+      } catch (RuntimeException exception) {
+        database.close();
+        throw exception;
+      }
+    } catch (UncheckedIOException exception) {
+      throw new IOException(boardDirectory + ": " + exception.getMessage(), exception);
+    }
+  }
+
+  @Override
+  public Optional<CertifiedCheckpoint> getCertifiedCheckpoint() {
+    return checkpoint;
+  }
+
+  @Override
+  public byte[] readEntry(long index) {
+    return log.readEntry(index);
+  }
+
+  @Override
+  public Hash readNode(int level, long index) {
+    return log.readNode(level, index);
+  }
+
+  @Override
+  public OptionalLong findIndex(Hash leafHash) {
+    return log.findIndex(leafHash);
+  }
+
+  @Override
+  public void close() {
+    database.close();
+  }
+}
