@@ -2,6 +2,7 @@ package org.mixvote.math;
 
 import java.util.function.IntConsumer;
 import java.util.function.Supplier;
+import org.mixvote.math.field.KernelState;
 import org.mixvote.math.field.Rows;
 import org.mixvote.math.parallel.WorkerPool;
 
@@ -61,6 +62,15 @@ public final class Parallelism {
   }
 
   /**
+   * Calls {@code action} in this thread. Once the thread is interrupted, the parallel loops of
+   * {@code action} start no more tasks and throw {@link
+   * java.util.concurrent.CancellationException}.
+   */
+  public static <T> T callInterruptibly(Supplier<T> action) {
+    return WorkerPool.callInterruptibly(action);
+  }
+
+  /**
    * While restricted, only a quarter of the threads help background loops, which leaves cores idle
    * for requests.
    */
@@ -85,5 +95,10 @@ public final class Parallelism {
    */
   public static boolean warmUpVectorKernels() {
     return Rows.warmUp();
+  }
+
+  /** Returns how many arithmetic kernels of this process are in {@code state}. */
+  public static long countKernels(KernelState state) {
+    return Rows.countKernels(state);
   }
 }

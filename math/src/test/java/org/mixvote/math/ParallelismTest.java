@@ -4,11 +4,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.util.Set;
+import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Phaser;
 import java.util.concurrent.Semaphore;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicIntegerArray;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -17,6 +20,27 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 @Timeout(value = 120, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
 class ParallelismTest extends MultiThreadedTestBase {
+  @Test
+  void interruptionCancelsOnlyTheLoopsOfAnInterruptibleCall() {
+    Thread caller = Thread.currentThread();
+    AtomicInteger taskCount = new AtomicInteger();
+    Supplier<Integer> loop =
+        () -> {
+          Parallelism.forEachIndex(10, _ -> taskCount.incrementAndGet());
+          return taskCount.get();
+        };
+    assertThat(Parallelism.callInterruptibly(loop)).isEqualTo(10);
+
+    caller.interrupt();
+    try {
+      assertThatThrownBy(() -> Parallelism.callInterruptibly(loop))
+          .isInstanceOf(CancellationException.class);
+      assertThat(loop.get()).isEqualTo(20);
+    } finally {
+      Thread.interrupted();
+    }
+  }
+
   @ParameterizedTest
   @ValueSource(ints = {0, 1, 7, 1000})
   void nestedLoopsCoverEveryIndexOnce(int size) {

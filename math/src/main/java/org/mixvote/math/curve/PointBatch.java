@@ -37,10 +37,32 @@ public final class PointBatch {
     gather(points, listReferences(firstIndex, count, negationBit), count);
   }
 
+  /**
+   * Loads the first {@code count} points without any branch on their coordinates. {@code
+   * identityMasks} tells which of them are the identity, as {@link #getIdentityMasks} does.
+   */
+  public void loadSecret(long[] points, int count, int negationBit, int[] identityMasks) {
+    gatherRows(points, listReferences(0, count, negationBit), count, false);
+    for (int row = 0; row < identityMasks.length; row++) {
+      rows[row].identityMask = identityMasks[row];
+    }
+  }
+
+  /** Returns, for each row, the mask of the lanes that hold the identity. */
+  public int[] getIdentityMasks() {
+    int[] identityMasks = new int[getRowCount()];
+    Arrays.setAll(identityMasks, row -> rows[row].identityMask);
+    return identityMasks;
+  }
+
   /** Loads the points that the first {@code count} references name. */
   public void gather(long[] points, long[] references, int count) {
+    gatherRows(
+        points, references, count, PackedPoints.mayReferToIdentity(points, references, count));
+  }
+
+  private void gatherRows(long[] points, long[] references, int count, boolean mayHaveIdentity) {
     size = count;
-    boolean mayHaveIdentity = PackedPoints.mayReferToIdentity(points, references, count);
     for (int from = 0; from < size; from += LANE_COUNT) {
       int laneCount = Math.min(LANE_COUNT, size - from);
       System.arraycopy(references, from, scratch, 0, laneCount);

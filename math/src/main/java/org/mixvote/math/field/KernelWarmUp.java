@@ -3,9 +3,7 @@ package org.mixvote.math.field;
 import com.sun.management.ThreadMXBean;
 import java.lang.management.ManagementFactory;
 import java.time.Duration;
-import java.util.Optional;
 import java.util.concurrent.locks.LockSupport;
-import java.util.function.Supplier;
 
 /**
  * Gets a vector kernel compiled, on dummy rows. The JVM does not tell whether it intrinsified a
@@ -23,17 +21,19 @@ final class KernelWarmUp {
 
   private KernelWarmUp() {}
 
-  /** Returns the compiled kernel, or nothing if this JVM or processor would box its vectors. */
-  static Optional<Kernel> compileKernel(Supplier<Kernel> vectorKernel) {
-    if (ModuleLayer.boot().findModule("jdk.incubator.vector").isEmpty()
-        || !JvmOptions.HAS_FMA_INSTRUCTION
-        || !JvmOptions.HAS_C2_COMPILER
-        || JvmOptions.VECTOR_LENGTH < MINIMUM_VECTOR_LENGTH
-        || !(ManagementFactory.getThreadMXBean() instanceof ThreadMXBean threads)
-        || !threads.isThreadAllocatedMemoryEnabled()) {
-      return Optional.empty();
-    }
-    Kernel kernel = vectorKernel.get();
+  /** Tells whether this JVM and processor can run vector kernels without boxing. */
+  static boolean isSupported() {
+    return ModuleLayer.boot().findModule("jdk.incubator.vector").isPresent()
+        && JvmOptions.HAS_FMA_INSTRUCTION
+        && JvmOptions.HAS_C2_COMPILER
+        && JvmOptions.VECTOR_LENGTH >= MINIMUM_VECTOR_LENGTH
+        && ManagementFactory.getThreadMXBean() instanceof ThreadMXBean threads
+        && threads.isThreadAllocatedMemoryEnabled();
+  }
+
+  /** Returns {@code kernel} once it is compiled, or throws. Requires {@link #isSupported}. */
+  static Kernel compileKernel(Kernel kernel) {
+    ThreadMXBean threads = (ThreadMXBean) ManagementFactory.getThreadMXBean();
     long[] operand = Rows.allocate();
     long[] result = Rows.allocate();
     for (int round = 0; round < ROUND_COUNT; round++) {
@@ -42,10 +42,11 @@ final class KernelWarmUp {
         kernel.run(operand, operand, operand, operand, result);
       }
       if (threads.getCurrentThreadAllocatedBytes() == allocatedByteCount) {
-        return Optional.of(kernel);
+        return kernel;
       }
       LockSupport.parkNanos(PAUSE_INCREMENT.multipliedBy(round).toNanos());
     }
-    return Optional.empty();
+    throw new IllegalStateException(
+        "the kernel still boxes vectors after " + ROUND_COUNT + " warm-up rounds");
   }
 }

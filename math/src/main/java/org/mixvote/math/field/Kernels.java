@@ -25,7 +25,7 @@ final class Kernels {
 
   // A constructor reference would load VectorGather, and with it the Vector API, at once.
   static final TieredKernel GATHER =
-      new TieredKernel(new ScalarGather(), () -> new VectorGather(), 1 << 20);
+      new TieredKernel("GATHER", new ScalarGather(), () -> new VectorGather(), 1 << 20);
 
   static final List<TieredKernel> ALL =
       List.of(
@@ -50,7 +50,8 @@ final class Kernels {
 
   private static TieredKernel createKernel(
       Operation operation, Kernel fallback, int callThreshold) {
-    return new TieredKernel(fallback, () -> ACTIVE.getVectorKernel(operation), callThreshold);
+    return new TieredKernel(
+        operation.name(), fallback, () -> ACTIVE.getVectorKernel(operation), callThreshold);
   }
 
   /** The vector multiplication is far faster than the scalar squaring, and is compiled first. */

@@ -42,6 +42,10 @@ public final class Rows {
     return Kernels.ALL.stream().allMatch(TieredKernel::awaitWarmUp);
   }
 
+  public static long countKernels(KernelState state) {
+    return Kernels.ALL.stream().filter(kernel -> kernel.getState() == state).count();
+  }
+
   /** Returns a row of zeros, which also serves as a word row. */
   public static long[] allocate() {
     return new long[LIMB_COUNT * LANE_COUNT];

@@ -5,6 +5,7 @@ import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.LoggerFactory;
 
 /**
  * Runs a fallback until a vector kernel is worth compiling and has been compiled.
@@ -17,15 +18,17 @@ final class TieredKernel {
   /** Calls are counted by sampling, so that threads rarely write to the shared counter. */
   private static final int SAMPLING_PERIOD = 64;
 
+  private final String name;
   private final Kernel fallback;
   private final Supplier<Kernel> vectorKernel;
   private final AtomicInteger remainingSampleCount;
-  private final CompletableFuture<Boolean> warmUpResult = new CompletableFuture<>();
+  private final CompletableFuture<KernelState> warmUpResult = new CompletableFuture<>();
   private volatile boolean isWarmUpStarted;
   private volatile @Nullable Kernel compiledKernel;
 
   /** Warm-up starts after about {@code callThreshold} calls. */
-  TieredKernel(Kernel fallback, Supplier<Kernel> vectorKernel, int callThreshold) {
+  TieredKernel(String name, Kernel fallback, Supplier<Kernel> vectorKernel, int callThreshold) {
+    this.name = name;
     this.fallback = fallback;
     this.vectorKernel = vectorKernel;
     remainingSampleCount = new AtomicInteger(callThreshold / SAMPLING_PERIOD);
@@ -53,6 +56,10 @@ final class TieredKernel {
     return compiledKernel != null;
   }
 
+  KernelState getState() {
+    return warmUpResult.getNow(KernelState.PENDING);
+  }
+
   synchronized void startWarmUp() {
     if (!isWarmUpStarted) {
       isWarmUpStarted = true;
@@ -62,14 +69,24 @@ final class TieredKernel {
 
   /** Waits for a started warm-up, and tells whether it activated the vector kernel. */
   boolean awaitWarmUp() {
-    return warmUpResult.join();
+    return warmUpResult.join() == KernelState.VECTORIZED;
   }
 
   private void warmUp() {
     try {
-      compiledKernel = KernelWarmUp.compileKernel(vectorKernel).orElse(null);
+      if (KernelWarmUp.isSupported()) {
+        compiledKernel = KernelWarmUp.compileKernel(vectorKernel.get());
+      }
+      warmUpResult.complete(isVectorized() ? KernelState.VECTORIZED : KernelState.UNSUPPORTED);
+    } catch (RuntimeException | Error failure) {
+      // Looked up here, so that a process without a failure does not initialize logging for this.
+      LoggerFactory.getLogger(TieredKernel.class)
+          .warn(
+              "the warm-up of vector kernel {} failed; slower scalar code runs until a restart: {}",
+              name,
+              failure.toString());
     } finally {
-      warmUpResult.complete(isVectorized());
+      warmUpResult.complete(KernelState.FAILED);
     }
   }
 }

@@ -2,7 +2,6 @@ package org.mixvote.math.multiplication;
 
 import org.mixvote.math.curve.BatchAdder;
 import org.mixvote.math.curve.PackedPoints;
-import org.mixvote.math.curve.PointBatch;
 import org.mixvote.math.field.Words;
 
 /**
@@ -34,23 +33,31 @@ public final class SecretMultiplication {
     long[][] table = BatchMultiples.computeOddMultiples(source, from, to, 1 << (WINDOW_BITS - 1));
     long[] selected = PackedPoints.allocate(to - from);
     BatchAdder adder = BatchAdder.forCurrentThread();
-    loadDigit(table, WINDOW_COUNT - 1, selected, to - from, adder.getSums());
+    // In a group of prime order, a table entry is the identity exactly if the public input is.
+    adder.getSums().load(table[0], 0, to - from, 0);
+    int[] identityMasks = adder.getSums().getIdentityMasks();
+    int negationBit = selectDigit(table, WINDOW_COUNT - 1, selected);
+    adder.getSums().loadSecret(selected, to - from, negationBit, identityMasks);
     for (int window = WINDOW_COUNT - 2; window >= 0; window--) {
       for (int bit = 0; bit < WINDOW_BITS; bit++) {
         adder.doubleSums();
       }
-      loadDigit(table, window, selected, to - from, adder.getAddends());
+      negationBit = selectDigit(table, window, selected);
+      adder.getAddends().loadSecret(selected, to - from, negationBit, identityMasks);
       adder.accumulateAddends();
     }
     adder.getSums().store(products, from);
   }
 
-  private void loadDigit(long[][] table, int window, long[] selected, int count, PointBatch batch) {
+  /**
+   * Copies the entry of the digit at {@code window} to {@code selected}, and returns its sign bit.
+   */
+  private int selectDigit(long[][] table, int window, long[] selected) {
     int reference = digitReferences[window];
     for (int firstEntry = 0; firstEntry < table.length; firstEntry += 4) {
       selectAmongFour(table, firstEntry, reference >>> 1, selected);
     }
-    batch.load(selected, 0, count, reference & 1);
+    return reference & 1;
   }
 
   /** Reads four entries, and overwrites {@code target} if {@code selectedEntry} is one of them. */

@@ -1,5 +1,6 @@
 package org.mixvote.math.parallel;
 
+import java.util.concurrent.CancellationException;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.IntConsumer;
 import org.jspecify.annotations.Nullable;
@@ -10,6 +11,10 @@ final class Job {
   private final IntConsumer action;
   private final boolean isBackground;
   private final @Nullable Job parent;
+
+  /** The thread whose interruption cancels this job and those nested in it. */
+  private final @Nullable Thread owner;
+
   private final AtomicInteger nextIndex = new AtomicInteger();
   private final AtomicInteger finishedCount = new AtomicInteger();
   private volatile int failedIndex = Integer.MAX_VALUE;
@@ -17,10 +22,25 @@ final class Job {
 
   /** {@code parent} is the job, if any, whose task started this one. */
   Job(int taskCount, IntConsumer action, boolean isBackground, @Nullable Job parent) {
+    this(taskCount, action, isBackground, parent, parent == null ? null : parent.owner);
+  }
+
+  private Job(
+      int taskCount,
+      IntConsumer action,
+      boolean isBackground,
+      @Nullable Job parent,
+      @Nullable Thread owner) {
     this.parent = parent;
+    this.owner = owner;
     this.taskCount = taskCount;
     this.action = action;
     this.isBackground = isBackground;
+  }
+
+  /** Returns a job without tasks, whose nested jobs fail once the current thread is interrupted. */
+  static Job createInterruptible(@Nullable Job parent) {
+    return new Job(0, _ -> {}, false, parent, Thread.currentThread());
   }
 
   boolean isBackground() {
@@ -49,6 +69,9 @@ final class Job {
       return false;
     }
     try {
+      if (owner != null && owner.isInterrupted()) {
+        throw new CancellationException("thread " + owner.getName() + " was interrupted");
+      }
       if (index < failedIndex) {
         action.accept(index);
       }

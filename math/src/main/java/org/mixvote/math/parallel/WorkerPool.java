@@ -68,6 +68,17 @@ public final class WorkerPool {
     }
   }
 
+  /** Calls {@code action} with jobs that fail once the current thread is interrupted. */
+  public static <T> T callInterruptibly(Supplier<T> action) {
+    Job outerJob = CURRENT_JOB.get();
+    CURRENT_JOB.set(Job.createInterruptible(outerJob));
+    try {
+      return action.get();
+    } finally {
+      CURRENT_JOB.set(outerJob);
+    }
+  }
+
   /** Divides {@code size} evenly into the fewest blocks of at most {@code maximumBlockSize}. */
   public static void forEachBlock(int size, int maximumBlockSize, BlockAction action) {
     long blockCount = Math.ceilDiv(size, maximumBlockSize);

@@ -21,6 +21,28 @@ class KernelWarmUpTest {
   }
 
   @Test
+  void failedWarmUpIsReportedAndKeepsTheFallback() {
+    TieredKernel kernel =
+        new TieredKernel(
+            "test",
+            (_, _, _, _, result) -> result[0] = 7,
+            () -> {
+              throw new LinkageError("injected failure");
+            },
+            Integer.MAX_VALUE);
+    assertThat(kernel.getState()).isEqualTo(KernelState.PENDING);
+
+    kernel.startWarmUp();
+
+    assertThat(kernel.awaitWarmUp()).isFalse();
+    assertThat(kernel.getState())
+        .isEqualTo(KernelWarmUp.isSupported() ? KernelState.FAILED : KernelState.UNSUPPORTED);
+    long[] row = Rows.allocate();
+    kernel.run(row, row, row, row, row);
+    assertThat(row[0]).isEqualTo(7);
+  }
+
+  @Test
   void activeKernelsBoxNoVectors() {
     ThreadMXBean threads = (ThreadMXBean) ManagementFactory.getThreadMXBean();
     long[] operand = Rows.allocate();

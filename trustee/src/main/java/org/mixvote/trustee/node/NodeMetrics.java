@@ -1,5 +1,8 @@
 package org.mixvote.trustee.node;
 
+import org.mixvote.math.field.KernelState;
+import java.util.Locale;
+import org.mixvote.math.Parallelism;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -49,6 +52,14 @@ record NodeMetrics(
         "verified_shuffles",
         "Shuffles that this trustee has verified.",
         status.verifiedShuffleCount());
+    for (KernelState state : KernelState.values()) {
+      metrics.addGauge(
+          "arithmetic_kernels",
+          "Arithmetic kernels by the state of their vector code.",
+          Parallelism.countKernels(state),
+          "state",
+          state.name().toLowerCase(Locale.ROOT));
+    }
     metrics.addCounter(
         "duty_failures",
         "Local failures after which a duty was retried.",

@@ -9,6 +9,7 @@ import java.io.IOException;
 import java.net.InetAddress;
 import java.net.ServerSocket;
 import java.net.URI;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
@@ -73,6 +74,9 @@ class MixerTest {
             .isEqualTo(
                 new TrusteeStatus(
                     1, manifest.getElectionId(), Role.MIXER, 0, 0, null, false, 0, 0, null));
+        assertThat(Futures.await(admin.get("/metrics", 1 << 20, TIMEOUT)).getBody())
+            .asString(StandardCharsets.UTF_8)
+            .contains("mixvote_arithmetic_kernels{state=\"failed\"}");
         assertThatThrownBy(() -> fetchCheckpoint(own.node(), replicaKey.getSigningKey()))
             .isInstanceOf(HttpStatusException.class)
             .hasMessageContaining("no checkpoint yet");
