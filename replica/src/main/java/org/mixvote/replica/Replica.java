@@ -174,6 +174,7 @@ public final class Replica implements AutoCloseable {
     monitor.addReportRoute(api.getNodeRouter());
     addRoutes(api, data, state);
     data.getRelay().addRoutes(api.getNodeRouter(), decorator.trustee().relay());
+    decorator.nodeRoutes().accept(api.getNodeRouter());
     PublicListener listener = startPublicListener(vertx, api);
     startNodeListener(vertx, api);
 

@@ -1,7 +1,9 @@
 package org.mixvote.replica;
 
+import java.util.function.Consumer;
 import java.util.function.UnaryOperator;
 import org.mixvote.board.environment.ReplicaHost;
+import org.mixvote.transport.http.Router;
 import org.mixvote.trustee.TrusteeDecorator;
 
 /**
@@ -9,9 +11,11 @@ import org.mixvote.trustee.TrusteeDecorator;
  *
  * @param trustee wraps those of the replica's trustee
  * @param host wraps the clocks and the outgoing messages of the consensus core
+ * @param nodeRoutes wraps handlers of the node listener, before it starts
  */
-public record ReplicaDecorator(TrusteeDecorator trustee, UnaryOperator<ReplicaHost> host) {
+public record ReplicaDecorator(
+    TrusteeDecorator trustee, UnaryOperator<ReplicaHost> host, Consumer<Router> nodeRoutes) {
   /** Leaves every collaborator unchanged. */
   public static final ReplicaDecorator NONE =
-      new ReplicaDecorator(TrusteeDecorator.NONE, UnaryOperator.identity());
+      new ReplicaDecorator(TrusteeDecorator.NONE, UnaryOperator.identity(), _ -> {});
 }

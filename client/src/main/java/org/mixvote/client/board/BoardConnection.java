@@ -32,12 +32,11 @@ public final class BoardConnection implements AutoCloseable {
   private final ServerPool<HttpCopy> submissionPool;
   private final BoardSource source;
 
-  private BoardConnection(
-      Manifest manifest, List<HttpCopy> replicas, List<HttpCopy> readableReplicas) {
+  private BoardConnection(Manifest manifest, List<HttpCopy> replicas, BoardSource source) {
     this.verifier = new CheckpointVerifier(manifest.getLogIdentity());
     this.replicas = replicas;
     this.submissionPool = new ServerPool<>(replicas);
-    this.source = BoardSource.fromRemoteCopies(readableReplicas);
+    this.source = source;
   }
 
   /** Connects to the node listeners as the trustee that holds {@code ownKey}. */
@@ -61,14 +60,17 @@ public final class BoardConnection implements AutoCloseable {
     if (replicas.size() > 1) {
       identity.findReplicaIndex(ownKey.getVerifyingKey()).ifPresent(readableReplicas::remove);
     }
-    return new BoardConnection(manifest, replicas, readableReplicas);
+    return new BoardConnection(
+        manifest,
+        replicas,
+        BoardSource.fromRemoteCopies(readableReplicas, identity.getFaultCount()));
   }
 
   /** Connects to public listeners, which accept no uploads. */
   public static BoardConnection connectPublic(
       Vertx vertx, Manifest manifest, List<URI> replicaUrls) {
     List<HttpCopy> replicas = HttpCopy.openUrls(vertx, replicaUrls);
-    return new BoardConnection(manifest, replicas, replicas);
+    return new BoardConnection(manifest, replicas, BoardSource.fromRemoteCopies(replicas, 0));
   }
 
   public BoardSource getSource() {

@@ -43,11 +43,16 @@ public final class BoardSource implements BlobReader, AutoCloseable {
 
   private final Optional<BoardCopy> cache;
 
+  /** How many copies may claim an overload without causing a retry. */
+  private final int faultCount;
+
   private BoardSource(
       ServerPool<BoardCopy> copies,
       List<HttpCopy> remoteCopies,
       Optional<Path> directory,
-      Optional<BoardCopy> cache) {
+      Optional<BoardCopy> cache,
+      int faultCount) {
+    this.faultCount = faultCount;
     this.copies = copies;
     this.remoteCopies = remoteCopies;
     this.directory = directory;
@@ -59,16 +64,21 @@ public final class BoardSource implements BlobReader, AutoCloseable {
         new ServerPool<>(List.of(new DirectoryCopy(directory))),
         List.of(),
         Optional.of(directory),
-        Optional.empty());
+        Optional.empty(),
+        0);
   }
 
   public static BoardSource openUrls(Vertx vertx, List<URI> urls) {
-    return fromRemoteCopies(HttpCopy.openUrls(vertx, urls));
+    return fromRemoteCopies(HttpCopy.openUrls(vertx, urls), 0);
   }
 
-  static BoardSource fromRemoteCopies(List<HttpCopy> copies) {
+  static BoardSource fromRemoteCopies(List<HttpCopy> copies, int faultCount) {
     return new BoardSource(
-        new ServerPool<>(List.copyOf(copies)), copies, Optional.empty(), Optional.empty());
+        new ServerPool<>(List.copyOf(copies)),
+        copies,
+        Optional.empty(),
+        Optional.empty(),
+        faultCount);
   }
 
   /**
@@ -77,7 +87,11 @@ public final class BoardSource implements BlobReader, AutoCloseable {
    */
   public BoardSource withCache(Path cacheDirectory) {
     return new BoardSource(
-        copies, remoteCopies, directory, Optional.of(new DirectoryCopy(cacheDirectory)));
+        copies,
+        remoteCopies,
+        directory,
+        Optional.of(new DirectoryCopy(cacheDirectory)),
+        faultCount);
   }
 
   /** Returns the archive directory, if this source is one. */
@@ -198,12 +212,14 @@ public final class BoardSource implements BlobReader, AutoCloseable {
     }
   }
 
-  private static boolean isOverloaded(IOException combinedFailure) {
+  private boolean isOverloaded(IOException combinedFailure) {
     return Arrays.stream(combinedFailure.getSuppressed())
-        .anyMatch(
-            failure ->
-                failure.getCause() instanceof HttpStatusException status
-                    && status.getRetryAfter().isPresent());
+            .filter(
+                failure ->
+                    failure.getCause() instanceof HttpStatusException status
+                        && status.getRetryAfter().isPresent())
+            .count()
+        > faultCount;
   }
 
   private static CertifiedCheckpoint readCheckpoint(BoardCopy copy, CheckpointVerifier verifier)

@@ -114,6 +114,7 @@ final class ServerPool<S> {
 
   private <T> T callInOrder(List<Member<S>> order, Duration hedgeDelay, Call<Member<S>, T> call)
       throws IOException {
+    long startNanos = System.nanoTime();
     TaskGroup<Success<T>> tasks = new TaskGroup<>();
     int startedCount = 0;
     while (startedCount < order.size() || tasks.getPendingCount() > 0) {
@@ -131,7 +132,7 @@ final class ServerPool<S> {
       if (success.isPresent()) {
         int orderIndex = success.get().orderIndex();
         order.subList(0, orderIndex).forEach(member -> member.statistics().recordSuspicion());
-        order.get(orderIndex).statistics().clearSuspicion();
+        order.get(orderIndex).statistics().clearSuspicion(startNanos);
         return success.get().value();
       }
       // Once all but a third have failed, the rest may be Byzantine and must not delay a retry.

@@ -33,8 +33,14 @@ final class ServerStatistics {
     suspicionExpiryNanos = System.nanoTime() + EXPIRY_NANOS;
   }
 
-  synchronized void clearSuspicion() {
-    suspicionExpiryNanos = System.nanoTime();
+  /**
+   * Records a timely response to a call of {@code startNanos}. A later suspicion stays, so that a
+   * server cannot cover each stalled call with another one that it answers.
+   */
+  synchronized void clearSuspicion(long startNanos) {
+    if (startNanos - (suspicionExpiryNanos - EXPIRY_NANOS) > 0) {
+      suspicionExpiryNanos = System.nanoTime();
+    }
   }
 
   synchronized long getRemainingSuspicionNanos() {

@@ -13,6 +13,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.BiConsumer;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
@@ -21,6 +22,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.mixvote.board.blob.BlobStore;
+import org.mixvote.client.board.BoardSource;
 import org.mixvote.election.entry.CommitmentMessage;
 import org.mixvote.election.participant.Address;
 import org.mixvote.election.participant.TrusteeId;
@@ -35,6 +37,7 @@ import org.mixvote.tlog.blob.StoredBlob;
 import org.mixvote.transport.Futures;
 import org.mixvote.transport.NodeTls;
 import org.mixvote.transport.http.HttpEndpoint;
+import org.mixvote.transport.http.HttpStatusException;
 import org.mixvote.transport.http.Response;
 import org.mixvote.transport.http.RouteHandler;
 import org.mixvote.transport.http.Router;
@@ -102,6 +105,33 @@ class BlobTransferTest {
       assertThatThrownBy(() -> cluster.openPublicSource(0).readChunk(largeBlob.getDescriptor(), 1))
           .isInstanceOf(IOException.class)
           .hasMessageContaining("/1: the chunk does not match");
+    }
+  }
+
+  @Test
+  void twoReplicasCannotKeepATrusteeRetryingButThreeCan() throws IOException {
+    AtomicInteger overloadedCount = new AtomicInteger(2);
+    AtomicInteger attemptCount = new AtomicInteger();
+    BiConsumer<Integer, Router> mocks =
+        (index, router) ->
+            router.addGet(
+                "/blob/*path",
+                DataCluster.MOCK_LIMIT,
+                _ -> {
+                  if (index == 0 && attemptCount.incrementAndGet() > 2) {
+                    return CompletableFuture.completedFuture(Response.ofBytes(blob.readChunk(0)));
+                  }
+                  throw new HttpStatusException(
+                      index < overloadedCount.get() ? 503 : 404, "mock", "mock");
+                });
+    try (DataCluster cluster = new DataCluster(ELECTION, directory, mocks)) {
+      BoardSource source = cluster.connectAsMixer().getSource();
+      assertThatThrownBy(() -> source.readChunk(blob.getDescriptor(), 0))
+          .isInstanceOf(IOException.class);
+
+      overloadedCount.set(3);
+      attemptCount.set(0);
+      assertThat(source.readChunk(blob.getDescriptor(), 0)).isEqualTo(blob.readChunk(0));
     }
   }
 

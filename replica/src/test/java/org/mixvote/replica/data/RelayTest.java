@@ -34,6 +34,7 @@ import org.mixvote.tlog.ReplicaSignature;
 import org.mixvote.tlog.blob.Blob;
 import org.mixvote.tlog.blob.BlobDescriptor;
 import org.mixvote.tlog.blob.BlobReader;
+import org.mixvote.tlog.blob.BlobReference;
 import org.mixvote.tlog.blob.MemoryBlob;
 import org.mixvote.tlog.blob.StoredBlob;
 import org.mixvote.transport.Futures;
@@ -70,6 +71,7 @@ class RelayTest {
 
   @TempDir private Path directory;
   private DataCluster cluster;
+  private List<BlobReference> loggedBlobs = List.of();
 
   @BeforeEach
   void grantLease() throws IOException {
@@ -150,6 +152,10 @@ class RelayTest {
                   throw new HttpStatusException(404, "not_found", "mock");
                 }));
     uploadOutput();
+    driver.postShuffle();
+    loggedBlobs = List.of(OUTPUT.getReference());
+    publishState();
+
     assertThatThrownBy(() -> assertReceived(mixers.get(1))).hasMessageContaining("from the board");
     Blob blob = mixers.get(1).openBlob(OUTPUT.getReference(), cluster.openPublicSource(0, 1, 2, 3));
     assertThat(Hash.compute(blob.readAllBytes())).isEqualTo(Hash.compute(OUTPUT.readAllBytes()));
@@ -188,11 +194,23 @@ class RelayTest {
     Lease lease = driver.getLease();
     CompletableFuture<Response> announcement = announceBlob(HOLDER, OUTPUT);
     assertThat(mixers.get(1).getAnnouncements(lease).awaitOutput()).isPresent();
+    Blob openedBlob = mixers.get(1).openBlob(OUTPUT.getReference(), NO_BOARD);
+
     driver.expireLease();
     publishState();
     assertThat(mixers.get(2).getAnnouncements(lease).awaitOutput()).isEmpty();
-    assertThatThrownBy(() -> assertReceived(mixers.get(1))).hasMessageContaining("from the board");
+    assertThatThrownBy(() -> assertReceived(mixers.get(1)))
+        .hasMessageContaining("without logging it");
+    assertThatThrownBy(openedBlob::readAllBytes).hasMessageContaining("without logging it");
     assertRefused(announcement, "blob_incomplete");
+  }
+
+  @Test
+  void holderCannotAnnounceALoggedBlobToDelayItsReaders() {
+    loggedBlobs = List.of(OUTPUT.getReference());
+    startRelays(Map.of());
+
+    assertRefused(announceBlob(HOLDER, OUTPUT), "upload_not_expected");
   }
 
   private void startRelays(Map<TrusteeId, UnaryOperator<RouteHandler>> faults) {
@@ -230,7 +248,7 @@ class RelayTest {
             state.commitments(),
             state.cascade(),
             state.count(),
-            List.of(),
+            loggedBlobs,
             state.ballotContext());
     cluster.publishLog(driver, enlarged);
     mixers.forEach(mixer -> mixer.recordSnapshot(enlarged));

@@ -26,6 +26,7 @@ import org.mixvote.election.entry.TrusteeMessage;
 import org.mixvote.election.state.cascade.Lease;
 import org.mixvote.math.Point;
 import org.mixvote.tlog.blob.Blob;
+import org.mixvote.tlog.blob.BlobReader;
 import org.mixvote.tlog.blob.BlobReference;
 import org.mixvote.tlog.blob.StoredBlob;
 import org.mixvote.tlog.checkpoint.CertifiedCheckpoint;
@@ -35,6 +36,7 @@ import org.mixvote.trustee.board.TrusteeBoard;
 import org.mixvote.trustee.prover.ShuffleDraft;
 import org.mixvote.trustee.prover.TrusteeProver;
 import org.mixvote.trustee.relay.Announcements;
+import org.mixvote.trustee.relay.BlobRelay;
 
 /** Records what one trustee computes and sends, and applies the faults that a test sets. */
 final class Interceptor {
@@ -45,6 +47,8 @@ final class Interceptor {
 
   volatile Predicate<TrusteeMessage> isWithheld = _ -> false;
   volatile Optional<BlobReference> announcedOutput = Optional.empty();
+  volatile Optional<BlobRelay> relay = Optional.empty();
+  volatile UnaryOperator<BlobReader> readerDecorator = UnaryOperator.identity();
   volatile BooleanSupplier isTransferFailing = () -> false;
   volatile CompletableFuture<?> shardRelease = CompletableFuture.allOf();
   volatile UnaryOperator<TrusteeMessage> messageFault = UnaryOperator.identity();
@@ -68,7 +72,9 @@ final class Interceptor {
 
     @Override
     public BoardView awaitView(long knownLogSize) throws IOException, InterruptedException {
-      return board.awaitView(knownLogSize);
+      BoardView view = board.awaitView(knownLogSize);
+      relay.ifPresent(present -> present.recordSnapshot(view.snapshot()));
+      return view;
     }
 
     @Override
@@ -99,12 +105,14 @@ final class Interceptor {
       if (isTransferFailing.getAsBoolean()) {
         throw new IOException("injected read failure");
       }
-      return board.openBlob(reference);
+      return readerDecorator.apply(board).openBlob(reference);
     }
 
     @Override
     public Announcements getAnnouncements(Lease lease) {
-      return Announcements.ofEndedLease(announcedOutput.stream().toList());
+      return relay
+          .map(present -> present.getAnnouncements(lease))
+          .orElseGet(() -> Announcements.ofEndedLease(announcedOutput.stream().toList()));
     }
 
     @Override

@@ -18,6 +18,8 @@ public enum FaultMode {
   CORRUPT_RELAY(Operation.RELAY),
   SLOW_RELAY(Operation.RELAY),
   FALSE_SEED(Operation.SHUFFLE),
+  ANNOUNCE_DECOY(Operation.SHUFFLE),
+  DELAY_BLOBS(Operation.RELAY),
   FALSE_VERDICT(Operation.VERDICT),
   FALSE_RESULT(Operation.RESULT);
 

@@ -1,9 +1,5 @@
 package org.mixvote.testkit.node;
 
-import io.vertx.core.Vertx;
-import io.vertx.core.http.HttpClientOptions;
-import java.net.URI;
-import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -26,6 +22,7 @@ import org.mixvote.election.entry.ShareShard;
 import org.mixvote.election.entry.ShuffleMessage;
 import org.mixvote.election.entry.TrusteeMessage;
 import org.mixvote.election.entry.VerdictMessage;
+import org.mixvote.election.participant.Role;
 import org.mixvote.election.participant.TrusteeId;
 import org.mixvote.election.result.QuestionTally;
 import org.mixvote.election.result.Tally;
@@ -33,16 +30,10 @@ import org.mixvote.election.state.ElectionSnapshot;
 import org.mixvote.election.verification.BlobRecords;
 import org.mixvote.testkit.fault.Fault;
 import org.mixvote.testkit.fault.FaultMode;
-import org.mixvote.tlog.LogIdentity;
 import org.mixvote.tlog.blob.Blob;
-import org.mixvote.tlog.checkpoint.Receipt;
-import org.mixvote.transport.NodeTls;
-import org.mixvote.transport.VertxFactory;
-import org.mixvote.transport.http.HttpEndpoint;
 
 /** Falsifies or adds entries, and confirms each cheat once the board has answered it. */
 final class CheatingBoard extends ForwardingBoard {
-  private static final Duration SUBMISSION_TIMEOUT = Duration.ofSeconds(30);
 
   private final RecordingBoard recorder;
   private final Supplier<CheatingProver> prover;
@@ -158,31 +149,15 @@ final class CheatingBoard extends ForwardingBoard {
 
   /** Sends replica i the entry i modulo the entry count. Throws unless one entry is logged. */
   private void sendToAlternateReplicas(List<byte[]> entries) {
-    Vertx vertx = VertxFactory.createVertx(1);
-    try {
-      NodeTls tls = new NodeTls(context.getKey().getSigningKey());
-      LogIdentity identity = context.getManifest().getLogIdentity();
-      List<CompletableFuture<Boolean>> outcomes = new ArrayList<>();
-      for (int index = 0; index < identity.getReplicaCount(); index++) {
-        URI url = URI.create("https://" + context.getAddresses().replicas().get(index).node());
-        outcomes.add(
-            HttpEndpoint.open(
-                    vertx,
-                    url,
-                    tls.configureClient(new HttpClientOptions(), identity.getReplicaKey(index)),
-                    1)
-                .post(
-                    "/v1/entries",
-                    entries.get(index % entries.size()),
-                    Receipt.MAXIMUM_BYTE_COUNT,
-                    SUBMISSION_TIMEOUT)
-                .handle((_, failure) -> failure == null));
-      }
-      if (!outcomes.stream().map(CompletableFuture::join).toList().contains(true)) {
-        throw new IllegalStateException("no replica logged either shuffle");
-      }
-    } finally {
-      vertx.close();
+    List<TrusteeId> replicas = context.getManifest().getCommittee(Role.REPLICA).getMembers();
+    List<Throwable> failures =
+        NodeRequests.postToAll(
+            context,
+            replicas,
+            "/v1/entries",
+            replica -> entries.get(replica.index() % entries.size()));
+    if (failures.size() == replicas.size()) {
+      throw new IllegalStateException("no replica logged either shuffle");
     }
   }
 }

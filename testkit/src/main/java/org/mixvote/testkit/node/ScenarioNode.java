@@ -45,7 +45,10 @@ public final class ScenarioNode {
         self.isMixer()
             ? new MixerCommand(decorator)
             : new ReplicaCommand(
-                new ReplicaDecorator(decorator, host -> new StallingHost(host, context)));
+                new ReplicaDecorator(
+                    decorator,
+                    host -> new StallingHost(host, context),
+                    new DelayingBlobRoutes(context)::decorateRoutes));
     System.exit(
         Main.createCommandLine(List.of(command))
             .execute(Arrays.copyOfRange(arguments, PREFIX_ARGUMENT_COUNT, arguments.length)));
@@ -60,7 +63,9 @@ public final class ScenarioNode {
           recorder.complete(new RecordingBoard(board, context));
           TrusteeBoard cheating = new CheatingBoard(recorder.join(), context, cheater::join);
           return new StallingBoard(
-              new TriggeringBoard(new WithholdingBoard(cheating, context), context), context);
+              new TriggeringBoard(
+                  new WithholdingBoard(new DecoyBoard(cheating, context), context), context),
+              context);
         },
         prover -> {
           cheater.complete(new CheatingProver(prover, context, recorder.join()));

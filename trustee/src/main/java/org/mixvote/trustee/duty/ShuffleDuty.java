@@ -21,6 +21,7 @@ import org.mixvote.election.state.ElectionSnapshot;
 import org.mixvote.election.state.cascade.Cascade;
 import org.mixvote.election.state.cascade.Lease;
 import org.mixvote.election.verification.BlobRecords;
+import org.mixvote.math.Parallelism;
 import org.mixvote.tlog.blob.Blob;
 import org.mixvote.tlog.blob.StoredBlob;
 import org.mixvote.trustee.board.TrusteeBoard;
@@ -65,7 +66,7 @@ public final class ShuffleDuty implements Duty {
     OptionalInt readyAttempt = snapshot.findReadyAttempt(context.self());
     if (cascade.getSealedListHash().isPresent()
         || cascade.findShuffle(context.self()).isPresent()) {
-      computedShuffle = null;
+      discardShuffle();
       factorCache.discardFactors();
     } else if (lease.isPresent()) {
       if (shuffleMessage == null || shuffleMessage.attempt() != lease.get().attempt()) {
@@ -165,7 +166,7 @@ public final class ShuffleDuty implements Duty {
         && computedShuffle.generation() == generation) {
       return computedShuffle;
     }
-    computedShuffle = null;
+    discardShuffle();
     StepTimer timer = context.startStep("compute_output", context.self());
     ShuffleFactors factors =
         factorCache.prepareFactors(snapshot.getElectionKey().orElseThrow(), generation);
@@ -176,17 +177,28 @@ public final class ShuffleDuty implements Duty {
     timer.endPhase("reencrypt");
     Blob output = BlobRecords.toBlob(draft.output());
     timer.endStep("encode");
-    FutureTask<ProvenShuffle> proof = new FutureTask<>(draft.prover()::get);
+    FutureTask<ProvenShuffle> proof =
+        new FutureTask<>(() -> Parallelism.callInterruptibly(draft.prover()));
     Thread.ofPlatform().name("trustee-shuffle-proof").daemon().start(proof);
     computedShuffle = new ComputedShuffle(inputHash, generation, output, draft.seed(), proof);
     return computedShuffle;
+  }
+
+  /**
+   * Stops the proof of a list that will not be leased, so that it does not delay the next proof.
+   */
+  private void discardShuffle() {
+    if (computedShuffle != null) {
+      computedShuffle.proof().cancel(true);
+      computedShuffle = null;
+    }
   }
 
   private ProvenShuffle awaitProof(ComputedShuffle shuffle) throws InterruptedException {
     try {
       return shuffle.proof().get();
     } catch (ExecutionException exception) {
-      computedShuffle = null;
+      discardShuffle();
       throw new IllegalStateException(
           "proving the shuffle of list " + shuffle.inputHash() + " failed", exception);
     }

@@ -11,12 +11,17 @@ import org.mixvote.trustee.Trustee;
 
 /** Serves a mixer's newest checkpoint to the other trustees, who compare it with their logs. */
 final class CheckpointRoute {
+  private static final int REQUEST_COUNT_PER_TRUSTEE = 4;
+
   private CheckpointRoute() {}
 
   static void addRoute(Router router, Manifest manifest, Trustee trustee) {
     router.addGet(
         "/" + BoardPaths.CHECKPOINT,
-        new RequestLimit("checkpoint", manifest.getTrustees().size()),
+        new RequestLimit(
+            "checkpoint",
+            manifest.getTrustees().size() * REQUEST_COUNT_PER_TRUSTEE,
+            REQUEST_COUNT_PER_TRUSTEE),
         _ -> CompletableFuture.completedFuture(serveCheckpoint(manifest, trustee)));
   }
 

@@ -1,18 +1,18 @@
 package org.mixvote.trustee.node;
 
-import org.mixvote.math.field.KernelState;
-import java.util.Locale;
-import org.mixvote.math.Parallelism;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.HashMap;
+import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
 import org.mixvote.client.status.Health;
 import org.mixvote.election.manifest.Manifest;
 import org.mixvote.election.participant.AddressSource;
 import org.mixvote.election.participant.TrusteeId;
+import org.mixvote.math.Parallelism;
+import org.mixvote.math.field.KernelState;
 import org.mixvote.trustee.Trustee;
 import org.mixvote.trustee.TrusteeStatus;
 

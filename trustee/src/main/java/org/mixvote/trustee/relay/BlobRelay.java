@@ -77,6 +77,7 @@ public final class BlobRelay implements AutoCloseable {
 
   /**
    * Opens a blob from the relay's memory as far as it is there, and otherwise from {@code board}.
+   * An announced blob is never read from {@code board} unless the log names it.
    */
   public Blob openBlob(BlobReference reference, BlobReader board) throws IOException {
     Optional<RelayedBlob> relayed =
@@ -84,6 +85,9 @@ public final class BlobRelay implements AutoCloseable {
             .findTransfer(reference.id())
             .flatMap(transfer -> transfer.findBlob(reference.id()))
             .filter(blob -> blob.descriptor().getReference().equals(reference));
+    if (relayed.isEmpty() && registry.isUnlogged(reference)) {
+      throw RelayedBlob.describeUnloggedBlob(reference);
+    }
     return relayed.isPresent() ? relayed.get().toBlob(board) : board.openBlob(reference);
   }
 

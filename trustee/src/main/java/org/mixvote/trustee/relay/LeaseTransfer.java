@@ -16,6 +16,7 @@ import java.util.stream.IntStream;
 import org.mixvote.common.Hash;
 import org.mixvote.election.participant.TrusteeId;
 import org.mixvote.election.state.BlobShape;
+import org.mixvote.election.state.ElectionSnapshot;
 import org.mixvote.election.state.cascade.Lease;
 import org.mixvote.tlog.blob.Blob;
 import org.mixvote.tlog.blob.BlobDescriptor;
@@ -35,6 +36,8 @@ final class LeaseTransfer {
   private final RelayContext context;
   private final Lease lease;
   private final List<BlobShape> shapes;
+  private final List<BlobReference> earlierBlobs;
+  private final CompletableFuture<List<BlobReference>> blobsLoggedAtEnd = new CompletableFuture<>();
   private final StripePlan plan;
   private final ChunkScheduler scheduler;
   private final long hedgeTimerId;
@@ -45,10 +48,14 @@ final class LeaseTransfer {
   private record Recipient(TrusteeId trustee, Hash blobId) {}
 
   LeaseTransfer(
-      RelayContext context, Lease lease, List<BlobShape> shapes, Set<TrusteeId> suspendedRelays) {
+      RelayContext context,
+      Lease lease,
+      ElectionSnapshot snapshot,
+      Set<TrusteeId> suspendedRelays) {
     this.context = context;
     this.lease = lease;
-    this.shapes = shapes;
+    this.shapes = snapshot.getAllowedUploads(lease.holder());
+    this.earlierBlobs = snapshot.blobs();
     this.plan = new StripePlan(context.manifest(), lease.holder());
     this.scheduler = new ChunkScheduler(context, plan, suspendedRelays);
     long intervalMs =
@@ -78,7 +85,8 @@ final class LeaseTransfer {
         new RelayedBlob(
             blob.getDescriptor(),
             index -> Futures.callAsync(() -> blob.readChunk(index), context.storageExecutor()),
-            CompletableFuture.completedFuture(true));
+            CompletableFuture.completedFuture(true),
+            awaitLogging(blob.getReference()));
     Map<TrusteeId, CompletableFuture<?>> deliveries = new HashMap<>();
     if (admitBlob(blob.getReference(), () -> ownBlob).isPresent()) {
       plan.getRelays()
@@ -113,7 +121,12 @@ final class LeaseTransfer {
   /** Returns a chunk when it arrives. A trustee gets it once, and only if the plan says so. */
   synchronized CompletableFuture<byte[]> serveChunk(
       TrusteeId requester, Hash blobId, long chunkIndex) {
-    RelayedBlob blob = findBlob(blobId).orElseThrow();
+    RelayedBlob blob =
+        findBlob(blobId)
+            .orElseThrow(
+                () ->
+                    new HttpStatusException(
+                        409, "no_transfer", "the lease of blob " + blobId + " has ended"));
     BitSet servedIndexes =
         servedChunks.computeIfAbsent(new Recipient(requester, blobId), _ -> new BitSet());
     int index = (int) chunkIndex;
@@ -133,10 +146,28 @@ final class LeaseTransfer {
     return blob.chunks().apply(index);
   }
 
+  /**
+   * Ends the lease at a log that names {@code loggedBlobs}. Each other announced blob moves to
+   * {@code unloggedBlobs}, and its readers fail.
+   */
+  synchronized void endLease(List<BlobReference> loggedBlobs, Set<BlobReference> unloggedBlobs) {
+    blobsLoggedAtEnd.complete(loggedBlobs);
+    announcements.endLease();
+    for (RelayedBlob blob : List.copyOf(blobs)) {
+      BlobReference reference = blob.descriptor().getReference();
+      if (!loggedBlobs.contains(reference)) {
+        unloggedBlobs.add(reference);
+        blobs.remove(blob);
+        abortDownloads();
+      }
+    }
+  }
+
   /** Ends the downloads. The chunks that have arrived stay readable. */
   void abortDownloads() {
     context.vertx().cancelTimer(hedgeTimerId);
     scheduler.abortDownloads();
+    blobsLoggedAtEnd.complete(List.of());
     announcements.endLease();
   }
 
@@ -149,11 +180,16 @@ final class LeaseTransfer {
                 shape ->
                     blobs.stream()
                         .noneMatch(blob -> shape.matches(blob.descriptor().getReference())));
-    if (isExpected) {
+    // Announcing a logged blob would route its readers through this holder.
+    if (isExpected && !blobsLoggedAtEnd.isDone() && !earlierBlobs.contains(reference)) {
       blobs.add(factory.get());
       announcements.recordBlob(reference);
     }
     return findBlob(reference.id());
+  }
+
+  private CompletableFuture<Boolean> awaitLogging(BlobReference reference) {
+    return blobsLoggedAtEnd.thenApply(loggedBlobs -> loggedBlobs.contains(reference));
   }
 
   /** Numbers the reply's chunks after the output's, so that all stripes have the same length. */
@@ -180,7 +216,8 @@ final class LeaseTransfer {
                         descriptor.getReference().getByteCount(),
                         lease.holder(),
                         TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - startNanos)));
-    return new RelayedBlob(descriptor, chunks::get, storage);
+    return new RelayedBlob(
+        descriptor, chunks::get, storage, awaitLogging(descriptor.getReference()));
   }
 
   private CompletableFuture<Void> storeChunks(

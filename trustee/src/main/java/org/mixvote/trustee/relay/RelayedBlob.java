@@ -8,6 +8,7 @@ import org.jspecify.annotations.Nullable;
 import org.mixvote.tlog.blob.Blob;
 import org.mixvote.tlog.blob.BlobDescriptor;
 import org.mixvote.tlog.blob.BlobReader;
+import org.mixvote.tlog.blob.BlobReference;
 import org.mixvote.transport.Futures;
 
 /**
@@ -15,13 +16,23 @@ import org.mixvote.transport.Futures;
  *
  * @param chunks gives each chunk, checked against the descriptor, or fails with an IOException
  * @param storage succeeds once this trustee has received and persisted every chunk
+ * @param isLogged tells, at the end of the lease, whether the log names the blob
  */
 record RelayedBlob(
     BlobDescriptor descriptor,
     IntFunction<CompletableFuture<byte[]>> chunks,
-    CompletableFuture<?> storage) {
+    CompletableFuture<?> storage,
+    CompletableFuture<Boolean> isLogged) {
 
-  /** Returns a blocking view that reads from {@code board} what the relay fails to deliver. */
+  static IOException describeUnloggedBlob(BlobReference reference) {
+    return new IOException(
+        "blob " + reference.id() + " was announced, but its lease ended without logging it");
+  }
+
+  /**
+   * Returns a blocking view that reads from {@code board} what the relay fails to deliver, but only
+   * once the blob is logged. Before that, a Byzantine replica may be its only source.
+   */
   Blob toBlob(BlobReader board) {
     return new Blob() {
       private @Nullable Blob boardCopy;
@@ -38,6 +49,9 @@ record RelayedBlob(
         } catch (InterruptedIOException exception) {
           throw exception;
         } catch (IOException _) {
+          if (!Futures.await(isLogged)) {
+            throw describeUnloggedBlob(descriptor.getReference());
+          }
           return openBoardCopy().readChunk(chunkIndex);
         }
       }

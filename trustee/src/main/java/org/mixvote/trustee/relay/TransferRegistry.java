@@ -12,13 +12,14 @@ import org.mixvote.election.participant.TrusteeId;
 import org.mixvote.election.state.ElectionSnapshot;
 import org.mixvote.election.state.cascade.Cascade;
 import org.mixvote.election.state.cascade.Lease;
+import org.mixvote.tlog.blob.BlobReference;
 
 /** The transfers of the most recent leases, and the requests that wait for one. Thread-safe. */
 final class TransferRegistry implements AutoCloseable {
   /** Lets a trustee that is one step behind read from memory: 98 bytes a ballot for each lease. */
   private static final int RETAINED_LEASE_COUNT = 2;
 
-  /** How many minimum hedge delays a download may outlast its lease. */
+  /** How many minimum hedge delays the download of a logged blob may outlast its lease. */
   private static final int TRAILING_HEDGE_COUNT = 3;
 
   private record Waiter<T>(Supplier<Optional<T>> query, CompletableFuture<T> result) {
@@ -33,6 +34,9 @@ final class TransferRegistry implements AutoCloseable {
 
   /** Bounded by the request limit of the routes. */
   private final Set<Waiter<?>> waiters = ConcurrentHashMap.newKeySet();
+
+  /** Announced under a lease that has ended, and not logged: at most two for each lease. */
+  private final Set<BlobReference> unloggedBlobs = ConcurrentHashMap.newKeySet();
 
   private volatile Optional<LeaseTransfer> liveTransfer = Optional.empty();
   private long logSize;
@@ -55,6 +59,10 @@ final class TransferRegistry implements AutoCloseable {
 
   Optional<LeaseTransfer> findTransfer(Hash blobId) {
     return transfers.stream().filter(transfer -> transfer.findBlob(blobId).isPresent()).findFirst();
+  }
+
+  boolean isUnlogged(BlobReference reference) {
+    return unloggedBlobs.contains(reference);
   }
 
   /** Returns the first value of {@code query}, which is evaluated after every change. */
@@ -87,9 +95,15 @@ final class TransferRegistry implements AutoCloseable {
       return false;
     }
     logSize = snapshot.logSize();
+    unloggedBlobs.removeIf(snapshot.blobs()::contains);
+    boolean hasChanged = replaceLiveTransfer(snapshot);
     if (snapshot.getOutcome().isPresent()) {
       discardTransfers(0);
     }
+    return hasChanged;
+  }
+
+  private boolean replaceLiveTransfer(ElectionSnapshot snapshot) {
     Optional<Lease> lease = snapshot.cascade().flatMap(Cascade::getLease);
     if (lease.equals(liveTransfer.map(LeaseTransfer::getLease))) {
       return false;
@@ -97,7 +111,7 @@ final class TransferRegistry implements AutoCloseable {
     long trailingMs = TRAILING_HEDGE_COUNT * context.getMinimumHedgeDelay().toMillis();
     liveTransfer.ifPresent(
         ended -> context.vertx().setTimer(trailingMs, _ -> ended.abortDownloads()));
-    liveTransfer.ifPresent(ended -> ended.getAnnouncements().endLease());
+    liveTransfer.ifPresent(ended -> ended.endLease(snapshot.blobs(), unloggedBlobs));
     liveTransfer = lease.map(live -> addTransfer(live, snapshot));
     return true;
   }
@@ -107,13 +121,8 @@ final class TransferRegistry implements AutoCloseable {
         suspensions.advanceLease(
             transfers.isEmpty() ? Set.of() : transfers.getFirst().getSkippedRelays());
 
-    // A holder's next attempt repeats its blob ids, which must not resolve to the failed transfer.
-    boolean isRetry =
-        !transfers.isEmpty() && transfers.getFirst().getLease().holder().equals(lease.holder());
-    discardTransfers(isRetry ? 0 : RETAINED_LEASE_COUNT - 1);
-    transfers.addFirst(
-        new LeaseTransfer(
-            context, lease, snapshot.getAllowedUploads(lease.holder()), suspendedRelays));
+    discardTransfers(RETAINED_LEASE_COUNT - 1);
+    transfers.addFirst(new LeaseTransfer(context, lease, snapshot, suspendedRelays));
     return transfers.getFirst();
   }
 
