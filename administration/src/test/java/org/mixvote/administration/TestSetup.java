@@ -1,5 +1,6 @@
 package org.mixvote.administration;
 
+import org.mixvote.administration.voters.ListOptions;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -105,7 +106,7 @@ public final class TestSetup {
         data,
         draft,
         key,
-        new VoterList(listFile, Map.of()),
+        new VoterList(listFile, ListOptions.DEFAULT),
         directory.resolve("report-" + name),
         _ -> {});
     RegistrarDirectory registrar = new RegistrarDirectory(data, key);

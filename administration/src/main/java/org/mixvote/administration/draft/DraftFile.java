@@ -47,6 +47,6 @@ public record DraftFile(
 
   public AssignmentKey decryptAssignmentKey(KeyFile registrarKey) {
     return assignmentKey.decryptKey(
-        election.nonce(), election.requireRegistrarIndex(registrarKey), registrarKey);
+        election.nonce(), election.requireRegistrarIndex(registrarKey), registrarKey, /* foldsSpelling= */ election.formatVersion() > 1);
   }
 }

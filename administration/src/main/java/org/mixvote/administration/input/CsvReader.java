@@ -1,5 +1,7 @@
 package org.mixvote.administration.input;
 
+import java.util.regex.Pattern;
+import java.util.stream.IntStream;
 import java.io.BufferedReader;
 import java.io.FilterReader;
 import java.io.IOException;
@@ -22,22 +24,39 @@ public final class CsvReader {
   private static final int MAXIMUM_ROW_LENGTH = 1 << 20;
   private static final List<Character> SEPARATORS = List.of(',', ';', '\t', '|');
 
-  /** The header line, with names in the form of {@link CsvTable#normalizeColumnName}. */
-  public record Header(int lineNumber, char separator, List<String> names) {
+  /**
+   * The header line.
+   *
+   * @param lineNumber 0 if the file has no header
+   * @param names in the form of {@link CsvTable#normalizeColumnName}
+   * @param cellCount includes empty cells after the last name
+   */
+  public record Header(int lineNumber, char separator, List<String> names, int cellCount) {
+    public boolean isPresent() {
+      return lineNumber > 0;
+    }
+
     /** Describes why the cells of {@code row} cannot be matched to the columns. */
-    public Optional<String> findCellCountError(Row row, int minimumCellCount) {
+    public Optional<String> findSyntaxError(Row row, int minimumCellCount) {
+      if (row.isMisquoted()) {
+        return Optional.of("has a quoted cell that is not closed properly; double each quote inside a cell");
+      }
       return row.cells().size() < minimumCellCount || countUsedCells(row.cells()) > names.size()
           ? Optional.of(
-              "has %s cells, but the header has %s".formatted(row.cells().size(), names.size()))
+              "has %s cells, but the %s has %s".formatted(row.cells().size(), isPresent() ? "header" : "first row", names.size()))
           : Optional.empty();
     }
   }
 
-  /** A row, which spans several lines if a quoted cell does. */
-  public record Row(long firstLineNumber, long lastLineNumber, List<String> cells) {
-    /** Returns a cell without its padding. */
+  /**
+   * A row, which spans several lines if a quoted cell does.
+   *
+   * @param isMisquoted whether the line could not be split, and is the only cell
+   */
+  public record Row(long firstLineNumber, long lastLineNumber, List<String> cells, boolean isMisquoted) {
+    /** Returns a cell without its padding. A cell beyond the row's end is empty. */
     public String getCell(int columnIndex) {
-      return CsvTable.stripPadding(cells.get(columnIndex));
+      return columnIndex < cells.size() ? CsvTable.stripPadding(cells.get(columnIndex)) : "";
     }
 
     public boolean isEmpty() {
@@ -75,7 +94,7 @@ public final class CsvReader {
           return new CsvReader(
               limiter,
               reader,
-              new Header(lineNumber, separator, names.subList(0, countUsedCells(names))));
+              new Header(lineNumber, separator, names.subList(0, countUsedCells(names)), names.size()));
         }
         if (missingNames.size() < fewestMissingNames.size()) {
           fewestMissingNames = missingNames;
@@ -90,28 +109,76 @@ public final class CsvReader {
             : "line %s: the header has no column %s".formatted(closestLineNumber, names));
   }
 
+  /** Names the columns by their numbers, from 1. The separator splits the first row most often. */
+  public static CsvReader openWithoutHeader(Reader input) throws IOException {
+    RowLengthLimiter limiter = new RowLengthLimiter(input);
+    BufferedReader reader = new BufferedReader(limiter);
+    limiter.startRow(1);
+    reader.mark(2 * MAXIMUM_ROW_LENGTH);
+    String line = "";
+    while (line != null && line.isBlank()) {
+      line = reader.readLine();
+    }
+    if (line == null) {
+      throw new MalformedDataException("has no rows");
+    }
+    reader.reset();
+    Header header = new Header(0, ',', List.of(), 0);
+    for (char separator : SEPARATORS) {
+      int cellCount = splitHeader(line, separator).size();
+      if (cellCount > header.cellCount()) {
+        List<String> names = IntStream.rangeClosed(1, cellCount).mapToObj(Integer::toString).toList();
+        header = new Header(0, separator, names, cellCount);
+      }
+    }
+    return new CsvReader(limiter, reader, header);
+  }
+
   public Header getHeader() {
     return header;
   }
 
   /** Passes every row below the header to {@code consumer}, empty ones included. */
   public void readRows(IOConsumer<Row> consumer) throws IOException {
-    long lineNumber = header.lineNumber() + 1L;
+    CsvLines lines = new CsvLines(reader, header.lineNumber());
+    while (!readWellFormedRows(lines, consumer)) {
+      consumer.accept(splitMisquotedLine(lines.getLine(), lines.getLineNumber()));
+    }
+  }
+
+  /** Returns true at the end of the file, and false after a line with a misplaced quote. */
+  private boolean readWellFormedRows(CsvLines lines, IOConsumer<Row> consumer) throws IOException {
+    long lineNumber = lines.getLineNumber() + 1;
     limiter.startRow(lineNumber);
-    try (CSVParser parser = configureFormat(header.separator()).get().parse(reader)) {
+    try (CSVParser parser = configureFormat(header.separator()).get().parse(lines)) {
       for (CSVRecord record : parser) {
-        long lastLineNumber = header.lineNumber() + parser.getCurrentLineNumber();
-        consumer.accept(new Row(lineNumber, lastLineNumber, Arrays.asList(record.values())));
-        lineNumber = lastLineNumber + 1;
+        consumer.accept(new Row(lineNumber, lines.getLineNumber(), Arrays.asList(record.values()), false));
+        lineNumber = lines.getLineNumber() + 1;
         limiter.startRow(lineNumber);
       }
+      return true;
     } catch (UncheckedIOException exception) {
-      if (exception.getCause() instanceof CSVException) {
+      if (!(exception.getCause() instanceof CSVException)) {
+        throw exception.getCause();
+      }
+      if (lines.getLineNumber() > lineNumber) {
         throw new MalformedDataException(
             "line " + lineNumber + ": a quoted cell is not closed properly", exception);
       }
-      throw exception.getCause();
+      return false;
     }
+  }
+
+  /** Some registers enclose every cell in quotes without doubling those inside. */
+  private Row splitMisquotedLine(String line, long lineNumber) {
+    if (line.length() > 1 && line.startsWith("\"") && line.endsWith("\"")) {
+      String[] cells =
+          line.substring(1, line.length() - 1).split(Pattern.quote("\"" + header.separator() + "\""), -1);
+      if (cells.length == header.cellCount()) {
+        return new Row(lineNumber, lineNumber, List.of(cells), false);
+      }
+    }
+    return new Row(lineNumber, lineNumber, List.of(line), true);
   }
 
   private static CSVFormat.Builder configureFormat(char separator) {

@@ -72,7 +72,7 @@ public final class CsvTable {
           if (row.isEmpty()) {
             return;
           }
-          Optional<String> error = csv.getHeader().findCellCountError(row, minimumCellCount);
+          Optional<String> error = csv.getHeader().findSyntaxError(row, minimumCellCount);
           if (error.isPresent()) {
             throw new MalformedDataException(
                 "line %s: %s".formatted(row.firstLineNumber(), error.get()));

@@ -1,5 +1,7 @@
 package org.mixvote.administration.letters;
 
+import java.util.regex.Pattern;
+import org.mixvote.administration.voters.ValueCounts;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.io.IOException;
@@ -31,11 +33,17 @@ public final class LetterWriter {
   public static final int MAXIMUM_BATCH_SIZE = 1_000_000;
 
   private static final int FIRST_NON_LATIN_CODE_POINT = 0x370;
+  private static final Pattern LANGUAGE_CODE = Pattern.compile("[a-z]{2,3}");
   private static final int CHUNK_SIZE = 4096;
   private static final int MINIMUM_RANGE_SIZE = 16;
 
-  /** {@code firstVoterByScript} names letters to proofread: a missing font prints empty boxes. */
-  public record Summary(int letterCount, int fileCount, Map<String, Integer> firstVoterByScript) {}
+  /**
+   * The letters that were written.
+   *
+   * @param firstVoterByScript letters to proofread: a missing font prints empty boxes
+   * @param fallbackCounts by the voter's language, the letters in {@code fallbackLanguage} instead
+   */
+  public record Summary(int letterCount, int fileCount, Map<String, Integer> firstVoterByScript, Language fallbackLanguage, Map<String, Long> fallbackCounts) {}
 
   private final RegistrarDirectory source;
   private final Mailing mailing;
@@ -56,8 +64,7 @@ public final class LetterWriter {
                 ? "/"
                 : "")
             + "#election="
-            + mailing.manifest().getElectionId()
-            + "&voter=";
+            + mailing.manifest().getElectionId();
   }
 
   public int getDefaultBatchSize() {
@@ -70,6 +77,7 @@ public final class LetterWriter {
       throws IOException {
     PrivateFiles.createDirectory(outputDirectory);
     Map<String, Integer> firstVoterByScript = new TreeMap<>();
+    ValueCounts fallbacks = new ValueCounts(Voter.MAXIMUM_COUNTED_LANGUAGE_COUNT);
     try (BatchPipeline<NumberedVoter> pipeline =
         new BatchPipeline<>(
             batch -> {
@@ -82,13 +90,21 @@ public final class LetterWriter {
               rollIndex -> rollIndex >= range.from() && rollIndex < range.to(),
               entry -> {
                 recordScripts(entry, firstVoterByScript);
+                if (lacksLanguage(entry.voter())) {
+                  fallbacks.addValue(entry.voter().language());
+                }
                 if (pipeline.addElement(entry) == batchSize
                     || entry.rollIndex() == range.to() - 1) {
                   pipeline.submitBatch();
                 }
               });
     }
-    return new Summary(range.size(), Math.ceilDiv(range.size(), batchSize), firstVoterByScript);
+    return new Summary(range.size(), Math.ceilDiv(range.size(), batchSize), firstVoterByScript, mailing.defaultLanguage(), fallbacks.toMap());
+  }
+
+  /** Returns whether {@code voter} has a language in which no letter can be printed. */
+  public boolean lacksLanguage(Voter voter) {
+    return !voter.language().isEmpty() && !selectLanguage(voter).getTag().equals(voter.language());
   }
 
   /**
@@ -132,17 +148,21 @@ public final class LetterWriter {
                     Character.UnicodeScript.of(codePoint).name(), entry.rollIndex()));
   }
 
+  private Language selectLanguage(Voter voter) {
+    return languages.stream()
+        .filter(offered -> offered.getTag().equals(voter.language()))
+        .findFirst()
+        .orElse(mailing.defaultLanguage());
+  }
+
   private Letter createLetter(NumberedVoter entry, VoterCode code, OptionalLong reissueLogIndex) {
-    Language language =
-        languages.stream()
-            .filter(offered -> offered.getTag().equals(entry.voter().language()))
-            .findFirst()
-            .orElse(mailing.defaultLanguage());
+    String language = entry.voter().language();
+    String languageParameter = LANGUAGE_CODE.matcher(language).matches() ? "&lang=" + language : "";
     String codeText = code.exposeText();
     // The page fills its fields in order, so each earlier registrar has an empty parameter.
     String link =
-        linkPrefix + entry.rollIndex() + "&code=".repeat(mailing.getCodeNumber()) + codeText;
-    return new Letter(entry.rollIndex(), entry.voter(), language, codeText, link, reissueLogIndex);
+        linkPrefix + languageParameter + "&voter=" + entry.rollIndex() + "&code=".repeat(mailing.getCodeNumber()) + codeText;
+    return new Letter(entry.rollIndex(), entry.voter(), selectLanguage(entry.voter()), codeText, link, reissueLogIndex);
   }
 
   private void writeFile(

@@ -1,5 +1,6 @@
 package org.mixvote.administration.letters;
 
+import org.mixvote.common.Hash;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -10,10 +11,12 @@ import org.mixvote.administration.voters.Voter;
 /** One CSV row for each letter, for a print shop's own template. It omits the register's ids. */
 public final class MailMergeFormat extends LetterFormat {
   private final int codeNumber;
+  private final String pageHash;
   private final SpreadsheetCsv csv;
 
   public MailMergeFormat(Mailing mailing, SpreadsheetCsv csv) {
     codeNumber = mailing.getCodeNumber();
+    pageHash = mailing.pageHash().map(Hash::toHex).orElse("");
     this.csv = csv;
   }
 
@@ -33,6 +36,7 @@ public final class MailMergeFormat extends LetterFormat {
         new ArrayList<>(List.of("voter_number", "code_number", "code", "link", "language", "name"));
     IntStream.rangeClosed(1, Voter.MAXIMUM_ADDRESS_LINE_COUNT)
         .forEach(number -> names.add("address_" + number));
+    names.addAll(List.of("letter_language", "page_hash"));
     return csv.formatHeader(names);
   }
 
@@ -45,11 +49,12 @@ public final class MailMergeFormat extends LetterFormat {
                 codeNumber,
                 letter.code(),
                 letter.link(),
-                letter.language().getTag(),
+                letter.voter().language().isEmpty() ? letter.language().getTag() : letter.voter().language(),
                 letter.voter().name()));
     List<String> addressLines = letter.voter().addressLines();
     cells.addAll(addressLines);
     cells.addAll(Collections.nCopies(Voter.MAXIMUM_ADDRESS_LINE_COUNT - addressLines.size(), ""));
+    cells.addAll(List.of(letter.language().getTag(), pageHash));
     return csv.formatRow(cells);
   }
 

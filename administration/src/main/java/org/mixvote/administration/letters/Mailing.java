@@ -1,5 +1,7 @@
 package org.mixvote.administration.letters;
 
+import java.util.Optional;
+import org.mixvote.common.Hash;
 import java.net.URI;
 import java.time.Instant;
 import java.time.OffsetDateTime;
@@ -16,13 +18,15 @@ import org.mixvote.election.manifest.Manifest;
  * What all letters of one registrar have in common.
  *
  * @param defaultLanguage for voters who have no language, or one that the election lacks
+ * @param pageHash the published SHA-256 hash of the voting page
  */
 public record Mailing(
     Manifest manifest,
     int registrarIndex,
     URI pageUrl,
     Language defaultLanguage,
-    OffsetDateTime closingTime) {
+    OffsetDateTime closingTime,
+    Optional<Hash> pageHash) {
   private static final int MAXIMUM_URL_LENGTH = 100;
   private static final Set<String> LOOPBACK_HOSTS = Set.of("127.0.0.1", "localhost", "[::1]");
 
@@ -48,7 +52,11 @@ public record Mailing(
   }
 
   public Mailing(Manifest manifest, int registrarIndex, URI pageUrl, Language defaultLanguage) {
-    this(manifest, registrarIndex, pageUrl, defaultLanguage, manifest.getClosingTime());
+    this(manifest, registrarIndex, pageUrl, defaultLanguage, manifest.getClosingTime(), Optional.empty());
+  }
+
+  public Mailing withPageHash(Hash hash) {
+    return new Mailing(manifest, registrarIndex, pageUrl, defaultLanguage, closingTime, Optional.of(hash));
   }
 
   /** Returns a mailing that states the closing time of the logged {@code entry}. */
@@ -62,7 +70,7 @@ public record Mailing(
         registrarIndex,
         pageUrl,
         defaultLanguage,
-        newClosingTime.atOffset(closingTime.getOffset()));
+        newClosingTime.atOffset(closingTime.getOffset()), pageHash);
   }
 
   /** Returns the number of the page's field for this registrar's code. */

@@ -1,5 +1,6 @@
 package org.mixvote.administration.letters;
 
+import java.util.Locale;
 import static java.util.Objects.requireNonNull;
 import static org.mixvote.administration.output.PrintableHtml.escapeText;
 
@@ -20,6 +21,9 @@ import org.mixvote.election.participant.Identity;
 public final class PrintFormat extends LetterFormat {
   /** Separates the fixed parts of a page. Escaped text cannot contain it. */
   private static final String FIELD = "<field>";
+
+  private static final int FULL_SIZE_TITLE_LENGTH = 150;
+  private static final int FIRST_WIDE_CODE_POINT = 0x2e80;
 
   private final Mailing mailing;
   private final Map<Language, List<String>> fixedParts = new EnumMap<>(Language.class);
@@ -75,7 +79,7 @@ public final class PrintFormat extends LetterFormat {
   }
 
   private static String formatRecipient(Voter voter) {
-    return Stream.concat(Stream.of(voter.name()), voter.addressLines().stream())
+    return voter.listEnvelopeLines().stream()
         .map(line -> "<bdi>" + escapeText(line) + "</bdi>")
         .collect(Collectors.joining("<br>"));
   }
@@ -94,7 +98,7 @@ public final class PrintFormat extends LetterFormat {
     return """
         <article class="letter" lang="%s"><header>
         <address><div class="sender">%s</div><field></address>
-        <div class="subject"><p>%s</p><h1>%s</h1>%s<field></div>
+        <div class="subject"><p>%s</p>%s%s<field></div>
         </header>
         """
         .formatted(
@@ -105,10 +109,17 @@ public final class PrintFormat extends LetterFormat {
                 "letter.position",
                 mailing.getCodeNumber(),
                 manifest.getRegistrars().size()),
-            escapeText(language.selectTranslation(manifest.getTitle())),
+            formatTitle(language.selectTranslation(manifest.getTitle())),
             manifest.isRehearsal()
                 ? "<p class=\"notice\">" + formatMessage(language, "rehearsal") + "</p>"
                 : "");
+  }
+
+  /** Shrinks a long title so that it covers a constant area. */
+  private static String formatTitle(String title) {
+    int width = title.codePoints().map(codePoint -> codePoint < FIRST_WIDE_CODE_POINT ? 1 : 2).sum();
+    double scale = Math.min(1, Math.sqrt((double) FULL_SIZE_TITLE_LENGTH / width));
+    return String.format(Locale.ROOT, "<h1 style=\"--scale: %.2f\">%s</h1>", scale, escapeText(title));
   }
 
   private String formatCodeSection(Language language) {
@@ -140,9 +151,9 @@ public final class PrintFormat extends LetterFormat {
             .collect(Collectors.joining(", "));
     return """
         <dl class="facts"><dt>%s</dt><dd>%s</dd><dt>%s</dt><dd>%s</dd></dl>
-        <h2>%s</h2><ol><li>%s</li><li>%s</li><li>%s</li></ol>
+        <h2>%s</h2><ol><li>%s%s</li><li>%s</li><li>%s</li></ol>
         <p>%s</p><p><strong>%s</strong> %s</p>
-        <footer>%s<br><code>%s</code></footer></article>
+        <footer>%s<br><code>%s</code>%s</footer></article>
         """
         .formatted(
             formatMessage(language, "opening"),
@@ -151,6 +162,7 @@ public final class PrintFormat extends LetterFormat {
             language.formatTime(mailing.closingTime()),
             formatMessage(language, "letter.instructions"),
             formatMessage(language, "letter.collect", senders),
+            registrars.size() > 1 ? " " + formatMessage(language, "letter.sameAddress") : "",
             formatMessage(language, "letter.signIn"),
             formatMessage(language, "letter.cast"),
             formatMessage(
@@ -158,7 +170,8 @@ public final class PrintFormat extends LetterFormat {
             formatMessage(language, "letter.secrecy"),
             formatMessage(language, "letter.loss", getSenderName()),
             formatMessage(language, "electionId"),
-            PrintableHtml.formatHash(manifest.getElectionId()));
+            PrintableHtml.formatHash(manifest.getElectionId()),
+            mailing.pageHash().map(hash -> "<br>%s<br><code>%s</code>".formatted(formatMessage(language, "letter.pageHash"), PrintableHtml.formatHash(hash))).orElse(""));
   }
 
   private String getSenderName() {

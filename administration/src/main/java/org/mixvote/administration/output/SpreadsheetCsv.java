@@ -1,9 +1,10 @@
 package org.mixvote.administration.output;
 
+import java.util.regex.Pattern;
 import java.util.List;
 import java.util.StringJoiner;
 
-/** Formats CSV in which no text can act as a spreadsheet formula. */
+/** Formats CSV whose text a spreadsheet neither evaluates nor converts to a number or a date. */
 public enum SpreadsheetCsv {
   COMMA(','),
   SEMICOLON(';');
@@ -12,6 +13,23 @@ public enum SpreadsheetCsv {
   private static final String CELL_BOUNDARIES = ",;\t\r\n";
 
   private static final String FORMULA_PREFIXES = "=+-@＝＋－＠";
+
+  /**
+   * Digits between symbols, months, times of day and currencies, in the languages of most users; a
+   * truth value; or an error value. No number or date has the five hyphens of a voter's code.
+   */
+  private static final Pattern CONVERTIBLE_TEXT =
+      Pattern.compile(
+          """
+          (?=\\P{N}*+\\p{N}) (?!(?:[^-]*+-){5})
+          (?:\\P{L}++
+            |(?:jan(?:uary?|vier)?|jänner|feb(?:ruary?)?|f[eé]v(?:r|rier)?|mar(?:ch|s)?|märz?|mrz
+              |a[pv]r(?:il)?|ma[iy]|jun[ei]?|juin|jul[iy]?|juil(?:let)?|aug(?:ust)?|ao[uû]t
+              |sep(?:t|tember|tembre)?|o[ck]t(?:ober|obre)?|nov(?:ember|embre)?|d[eé][cz](?:ember|embre)?
+              |[ap]?m|[aehptz]|chf|s?fr|eur|usd|gbp|kr|zł)(?!\\p{L}))++
+          |\\s*+(?:true|false|wahr|falsch|vrai|faux|vero|falso|verdadero|\\#[\\w/]++[!?]?)\\s*+
+          """,
+          Pattern.COMMENTS | Pattern.CASE_INSENSITIVE | Pattern.UNICODE_CASE);
 
   private final char separator;
 
@@ -24,18 +42,21 @@ public enum SpreadsheetCsv {
     return "\ufeff" + formatRow(columnNames);
   }
 
-  /** Returns one line. Numbers are bare; text is quoted, with an apostrophe before a formula. */
+  /** Returns one line. Numbers are bare; text is quoted, after an apostrophe where it needs one. */
   public String formatRow(List<?> cells) {
     StringJoiner line = new StringJoiner(String.valueOf(separator), "", "\r\n");
     for (Object cell : cells) {
-      line.add(cell instanceof Number ? cell.toString() : quoteText(cell.toString()));
+      line.add(cell instanceof Number || cell instanceof Boolean ? cell.toString() : quoteText(cell.toString()));
     }
     return line.toString();
   }
 
   private static String quoteText(String text) {
     StringBuilder cell = new StringBuilder(text.length() + 2).append('"');
-    boolean isCellStart = true;
+    boolean isCellStart = !CONVERTIBLE_TEXT.matcher(text).matches();
+    if (!isCellStart) {
+      cell.append('\'');
+    }
     for (int index = 0; index < text.length(); index++) {
       char character = text.charAt(index);
       if (character == '"') {

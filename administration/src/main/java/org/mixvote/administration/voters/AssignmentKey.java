@@ -12,31 +12,35 @@ import org.mixvote.math.Scalar;
 
 /**
  * The secret by which all registrars give a voter the same roll index: voters are numbered in the
- * order of their ids' keyed hashes. Without it, a copy of the register does not tell who has voted.
+ * order of their keyed hashes. Without it, a copy of the register does not tell who has voted.
  */
 public final class AssignmentKey {
   /** The key as ElGamal ciphertexts with shared randomness, one for each registrar. */
   public record Encrypted(Point ephemeralKey, List<Point> ciphertexts) {
-    public AssignmentKey decryptKey(Hash nonce, int registrarIndex, KeyFile key) {
+    public AssignmentKey decryptKey(Hash nonce, int registrarIndex, KeyFile key, boolean foldsSpelling) {
       Point point =
           ciphertexts.get(registrarIndex).subtract(ephemeralKey.multiply(key.getDecryptionKey()));
       return new AssignmentKey(
           ByteWriter.withLabel("mixvote/v1/assignment-key")
               .writeHash(nonce)
               .writeBytes(point.toBytes())
-              .toHash());
+              .toHash(), foldsSpelling);
     }
   }
 
   private final Hash secret;
 
-  private AssignmentKey(Hash secret) {
+  /** False for drafts of version 1, whose stored codes derive from stricter forms of id and name. */
+  private final boolean foldsSpelling;
+
+  private AssignmentKey(Hash secret, boolean foldsSpelling) {
+    this.foldsSpelling = foldsSpelling;
     this.secret = secret;
   }
 
   /** Returns a key that nobody else has, for checking a list. */
   public static AssignmentKey generate() {
-    return new AssignmentKey(Hash.fromBytes(SecretSeed.generate().exposeBytes()));
+    return new AssignmentKey(Hash.fromBytes(SecretSeed.generate().exposeBytes()), true);
   }
 
   /** Draws a key, encrypts it to {@code registrars}, and discards it. */
@@ -52,18 +56,21 @@ public final class AssignmentKey {
   }
 
   /** Returns the value by which voters are numbered. */
-  Hash hashId(Voter voter) {
-    return startHash("mixvote/v1/voter-order").writeString(Voter.normalizeId(voter.id())).toHash();
+  Hash computeOrder(Voter voter) {
+    ByteWriter writer = startHash("mixvote/v1/voter-order");
+    return (foldsSpelling ? writeIdAndName(writer, voter) : writer.writeString(Voter.normalizeId(voter.id()))).toHash();
   }
 
   /** Returns the value on which the registrars must agree for each roll index. */
   byte[] computeTag(Voter voter) {
-    Hash hash =
-        startHash("mixvote/v1/voter-tag")
-            .writeString(Voter.normalizeId(voter.id()))
-            .writeString(voter.normalizeName())
-            .toHash();
+    Hash hash = writeIdAndName(startHash("mixvote/v1/voter-tag"), voter).toHash();
     return Arrays.copyOf(hash.toBytes(), Assignment.TAG_BYTE_COUNT);
+  }
+
+  private ByteWriter writeIdAndName(ByteWriter writer, Voter voter) {
+    return foldsSpelling
+        ? writer.writeString(Voter.foldId(voter.id())).writeString(voter.foldName())
+        : writer.writeString(Voter.normalizeId(voter.id())).writeString(voter.normalizeName());
   }
 
   /** The inputs are prefix-free, so length extension yields no valid input. */

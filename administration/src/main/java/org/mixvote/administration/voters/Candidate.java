@@ -1,5 +1,6 @@
 package org.mixvote.administration.voters;
 
+import java.util.Arrays;
 import java.util.Locale;
 import org.mixvote.common.ByteReader;
 import org.mixvote.common.ByteWriter;
@@ -10,27 +11,32 @@ final class Candidate {
   private final Hash idHash;
   private final long lineNumber;
   private final Hash personHash;
-  private final byte[] storedRecord;
+  private final byte[] orderedRecord;
 
   Candidate(byte[] encoding) {
     ByteReader reader = new ByteReader(encoding);
     idHash = reader.readHash();
     lineNumber = reader.readUint64();
     personHash = reader.readHash();
-    storedRecord = reader.readBytes(reader.getRemainingByteCount());
+    orderedRecord = reader.readBytes(reader.getRemainingByteCount());
   }
 
   static byte[] encode(Voter voter, long lineNumber, AssignmentKey key) {
-    String address = String.join("\n", voter.addressLines()).toLowerCase(Locale.ROOT);
+    String address = Spelling.foldWords(String.join("\n", voter.addressLines()));
     return new ByteWriter()
-        .writeHash(key.hashId(voter))
+        .writeHash(new ByteWriter().writeString(Voter.foldId(voter.id())).toHash())
         .writeUint64(lineNumber)
-        .writeHash(
-            new ByteWriter().writeString(voter.normalizeName()).writeString(address).toHash())
+        .writeHash(new ByteWriter().writeString(voter.foldName()).writeString(address).toHash())
+        .writeHash(key.computeOrder(voter))
         .writeBytes(VoterStore.encodeRecord(key.computeTag(voter), voter))
         .toBytes();
   }
 
+  static byte[] extractStoredRecord(byte[] orderedRecord) {
+    return Arrays.copyOfRange(orderedRecord, Hash.BYTE_COUNT, orderedRecord.length);
+  }
+
+  /** Returns a value that ids share if they differ only in separators. */
   Hash getIdHash() {
     return idHash;
   }
@@ -44,11 +50,12 @@ final class Candidate {
     return personHash;
   }
 
-  byte[] getStoredRecord() {
-    return storedRecord;
+  /** Returns the {@link VoterStore} record, after a prefix that sorts in roll order. */
+  byte[] getOrderedRecord() {
+    return orderedRecord;
   }
 
   Voter decodeVoter() {
-    return VoterStore.decodeVoter(storedRecord);
+    return VoterStore.decodeVoter(extractStoredRecord(orderedRecord));
   }
 }

@@ -1,5 +1,7 @@
 package org.mixvote.administration.voters;
 
+import java.util.Map;
+import java.util.stream.Collectors;
 import java.io.Closeable;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -15,10 +17,23 @@ import org.mixvote.common.MalformedDataException;
 
 /**
  * Passes on one row for each id, whatever the order of the file. Of equal rows the first is kept.
- * If rows with one id disagree, all are rejected: nothing tells which person is the voter.
+ * If rows with one id disagree, all are rejected: nothing tells which person is the voter. Ids that
+ * differ only in separators count as one if their rows have the same name.
  */
 final class DuplicateFilter implements Closeable {
   private static final int MAXIMUM_ROW_COUNT_PER_ID = 1000;
+
+  private record ComparedRow(Candidate candidate, String id, String name) {
+    static ComparedRow of(Candidate candidate) {
+      Voter voter = candidate.decodeVoter();
+      return new ComparedRow(candidate, Voter.normalizeId(voter.id()), voter.foldName());
+    }
+
+    boolean conflictsWith(ComparedRow other) {
+      return !candidate.getPersonHash().equals(other.candidate.getPersonHash())
+          && (id.equals(other.id) || name.equals(other.name));
+    }
+  }
 
   private final ImportReport report;
   private final IOConsumer<Candidate> consumer;
@@ -69,30 +84,34 @@ final class DuplicateFilter implements Closeable {
   }
 
   private void resolveGroup() throws IOException {
-    Candidate first = group.getFirst();
-    Optional<Candidate> conflicting =
-        group.stream()
-            .filter(other -> !other.getPersonHash().equals(first.getPersonHash()))
-            .findFirst();
-    if (conflicting.isPresent()) {
-      for (Candidate candidate : group) {
-        Candidate other =
-            candidate.getPersonHash().equals(first.getPersonHash()) ? conflicting.get() : first;
-        report.rejectRow(
-            candidate.getLineNumber(),
-            "id \"%s\" is also on line %s, with another name or address"
-                .formatted(candidate.decodeVoter().id(), other.getLineNumber()));
-      }
+    if (group.size() == 1) {
+      acceptCandidate(group.getFirst());
     } else {
-      acceptCandidate(first);
-      for (Candidate duplicate : group.subList(1, group.size())) {
-        report.rejectRow(
-            duplicate.getLineNumber(),
-            "id \"%s\" is a duplicate of line %s, which is accepted"
-                .formatted(duplicate.decodeVoter().id(), first.getLineNumber()));
+      List<ComparedRow> rows = group.stream().map(ComparedRow::of).toList();
+      Map<Hash, List<ComparedRow>> rowsByPerson =
+          rows.stream().collect(Collectors.groupingBy(row -> row.candidate().getPersonHash()));
+      for (List<ComparedRow> equalRows : rowsByPerson.values()) {
+        resolvePerson(
+            equalRows,
+            rows.stream().filter(other -> equalRows.stream().anyMatch(other::conflictsWith)).findFirst());
       }
     }
     group.clear();
+  }
+
+  private void resolvePerson(List<ComparedRow> equalRows, Optional<ComparedRow> conflict) throws IOException {
+    Candidate first = equalRows.getFirst().candidate();
+    String cause =
+        conflict
+            .map(other -> "is also on line %s, with another name or address".formatted(other.candidate().getLineNumber()))
+            .orElse("is a duplicate of line %s, which is accepted".formatted(first.getLineNumber()));
+    if (conflict.isEmpty()) {
+      acceptCandidate(first);
+    }
+    for (ComparedRow row : equalRows.subList(conflict.isEmpty() ? 1 : 0, equalRows.size())) {
+      report.rejectRow(
+          row.candidate().getLineNumber(), "id \"%s\" %s".formatted(row.candidate().decodeVoter().id(), cause));
+    }
   }
 
   private void acceptCandidate(Candidate candidate) throws IOException {

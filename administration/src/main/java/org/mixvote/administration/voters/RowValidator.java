@@ -1,5 +1,7 @@
 package org.mixvote.administration.voters;
 
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
 import java.io.IOException;
 import java.util.List;
 import org.apache.commons.io.function.IORunnable;
@@ -17,28 +19,38 @@ final class RowValidator {
   private static final int MAXIMUM_ROW_COUNT = Roll.MAXIMUM_SIZE;
 
   private final VoterColumns columns;
+  private final RowSelector selector;
   private final AssignmentKey key;
   private final ImportReport report;
   private final ExternalSorter candidates;
   private final BatchPipeline<CsvReader.Row> pipeline = new BatchPipeline<>(this::validateBatch);
+  private Optional<String> country;
+  private @Nullable VoterParser parser;
   private int batchCharacterCount;
   private long rowCount;
   private long emptyCount;
 
   RowValidator(
-      VoterColumns columns, AssignmentKey key, ImportReport report, ExternalSorter candidates) {
+      VoterColumns columns, RowSelector selector, Optional<String> country, AssignmentKey key, ImportReport report, ExternalSorter candidates) {
     this.columns = columns;
+    this.selector = selector;
+    this.country = country;
     this.key = key;
     this.report = report;
     this.candidates = candidates;
   }
 
-  /** Adds each non-empty row of {@code csv} either to the candidates or to the rejected rows. */
+  /** Adds each selected row of {@code csv} either to the candidates or to the rejected rows. */
   void validateRows(CsvReader csv) throws IOException {
     try (pipeline) {
       csv.readRows(this::addRow);
       pipeline.submitBatch();
     }
+  }
+
+  /** Returns the given country, or the one that the first batch implies. */
+  Optional<String> getCountry() {
+    return country;
   }
 
   long getRowCount() {
@@ -56,6 +68,9 @@ final class RowValidator {
       return;
     }
     Constraints.requireRange("the row count", rowCount - emptyCount, 0, MAXIMUM_ROW_COUNT);
+    if (!selector.selectRow(row)) {
+      return;
+    }
     int batchSize = pipeline.addElement(row);
     for (String cell : row.cells()) {
       batchCharacterCount += cell.length() + 1;
@@ -67,13 +82,18 @@ final class RowValidator {
   }
 
   private void validateBatch(List<CsvReader.Row> batch) throws IOException {
+    if (parser == null) {
+      country = country.or(() -> CountryInference.inferCountry(columns, batch));
+      parser = new VoterParser(columns, country);
+    }
+    VoterParser batchParser = parser;
     IORunnable[] results = new IORunnable[batch.size()];
     Parallelism.forEachRange(
         results.length,
         MINIMUM_RANGE_SIZE,
         (from, to) -> {
           for (int index = from; index < to; index++) {
-            results[index] = validateRow(batch.get(index));
+            results[index] = validateRow(batchParser, batch.get(index));
           }
         });
     for (IORunnable result : results) {
@@ -82,15 +102,18 @@ final class RowValidator {
   }
 
   /** Thread-safe. Returns the action that records the result, which is not. */
-  private IORunnable validateRow(CsvReader.Row row) {
+  private IORunnable validateRow(VoterParser rowParser, CsvReader.Row row) {
     long lineNumber = row.firstLineNumber();
     try {
-      Voter voter = columns.parseVoter(row);
-      byte[] candidate = Candidate.encode(voter, lineNumber, key);
-      List<String> warnings = columns.listWarnings(row, voter);
+      Optional<String> syntaxError = selector.findSyntaxError(row);
+      if (syntaxError.isPresent()) {
+        throw new MalformedDataException("the row " + syntaxError.get());
+      }
+      VoterParser.ParsedRow parsed = rowParser.parseRow(row);
+      byte[] candidate = Candidate.encode(parsed.voter(), lineNumber, key);
       return () -> {
         candidates.addRecord(candidate);
-        for (String warning : warnings) {
+        for (String warning : parsed.warnings()) {
           report.addWarning(lineNumber, warning);
         }
       };

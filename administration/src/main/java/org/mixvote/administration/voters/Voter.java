@@ -1,5 +1,6 @@
 package org.mixvote.administration.voters;
 
+import java.util.stream.Stream;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Locale;
@@ -10,10 +11,11 @@ import org.mixvote.common.ByteWriter;
  * One person of the electoral register. This is personal data, which never reaches the board.
  *
  * @param id the register's identifier, as the list spells it
- * @param language an ISO 639 code, or empty
+ * @param language an ISO 639 code, the list's text if it names no known language, or empty
  */
 public record Voter(String id, String name, List<String> addressLines, String language) {
   public static final int MAXIMUM_ADDRESS_LINE_COUNT = 6;
+  public static final int MAXIMUM_COUNTED_LANGUAGE_COUNT = 200;
 
   public Voter {
     addressLines = List.copyOf(addressLines);
@@ -30,17 +32,34 @@ public record Voter(String id, String name, List<String> addressLines, String la
     return id.substring(start).toLowerCase(Locale.ROOT);
   }
 
-  /** Returns the name's words in lower case and sorted: "MEIER, Anna" equals "Anna Meier". */
+  /** Returns the form in which ids that differ only in separators are equal. */
+  static String foldId(String id) {
+    return normalizeId(Spelling.foldKey(id));
+  }
+
+  /** Returns the name's folded words, sorted: "WEISS, JORG" equals "Jörg Weiß". */
+  String foldName() {
+    return sortWords(Spelling.foldWords(name));
+  }
+
+  /** Returns the form of the name in drafts of version 1, which keeps accents and punctuation. */
   String normalizeName() {
-    String[] words =
-        name.toLowerCase(Locale.ROOT).replace(',', ' ').replace('’', '\'').split(" ", -1);
+    return sortWords(name.toLowerCase(Locale.ROOT).replace(',', ' ').replace('’', '\''));
+  }
+
+  public List<String> listEnvelopeLines() {
+    return Stream.concat(Stream.of(name), addressLines.stream()).toList();
+  }
+
+  private static String sortWords(String text) {
+    String[] words = text.split(" ", -1);
     Arrays.sort(words);
     return String.join(" ", words).strip();
   }
 
   /** Returns this voter at another address, given as lines of text. */
   public Voter withAddress(String address) {
-    return new Voter(id, name, VoterCells.parseAddress(address), language);
+    return new Voter(id, name, VoterCells.requirePrintable(VoterCells.splitAddress(address)), language);
   }
 
   static Voter decode(ByteReader reader) {

@@ -1,5 +1,6 @@
 package org.mixvote.administration.voters;
 
+import java.util.stream.Collectors;
 import java.text.Normalizer;
 import java.util.HashMap;
 import java.util.List;
@@ -23,20 +24,29 @@ final class VoterCells {
   /** The two ways in which exports mark a number as text: {@code ="007"} and {@code '007}. */
   private static final Pattern TEXT_MARKER = Pattern.compile("=\"(.*)\"|'(\\d+)");
 
-  private static final Map<String, String> LANGUAGE_CODES = mapLanguageCodes();
-
   private VoterCells() {}
 
-  static String parseId(String cell) {
-    String id = cleanLine("id", cell);
+  /** Joins several {@code cells} with hyphens, escaping their own so that no two ids collide. */
+  static String parseId(List<String> cells) {
+    List<String> parts =
+        cells.stream().map(cell -> parseLabel(FieldName.of(VoterField.ID), cleanLine("id", cell))).toList();
+    String id =
+        parts.size() == 1
+            ? parts.getFirst()
+            : cleanLine("id", parts.stream()
+                .map(part -> part.replace("\\", "\\\\").replace("-", "\\-"))
+                .collect(Collectors.joining("-")));
     if (id.chars().noneMatch(Character::isLetterOrDigit)) {
       throw createError("id", id, "has no letter or digit");
     }
-    return parseLabel(VoterField.ID, id);
+    if (id.chars().noneMatch(Character::isDigit) && Placeholders.isPlaceholder(VoterField.ID, id)) {
+      throw createError("id", id, "is a placeholder");
+    }
+    return id;
   }
 
   /** Parses a value that is text but looks like a number to a spreadsheet: 8001.0 is 8001. */
-  static String parseLabel(VoterField field, String cell) {
+  static String parseLabel(FieldName field, String cell) {
     String label = Normalizer.normalize(cell, Normalizer.Form.NFKC);
     if (label.chars().allMatch(Character::isDigit)) {
       return label;
@@ -56,16 +66,17 @@ final class VoterCells {
     if (name.codePoints().noneMatch(Character::isLetter)) {
       throw createError("name", name, "has no letter");
     }
+    if (Placeholders.isAnonymous(name)) {
+      throw createError("name", name, "is a placeholder");
+    }
     return name;
   }
 
-  static List<String> parseAddress(String text) {
-    List<String> lines =
-        text.lines()
-            .filter(line -> !line.isBlank())
-            .map(line -> cleanLine("address", line))
-            .filter(line -> !line.isEmpty())
-            .toList();
+  static List<String> splitAddress(String text) {
+    return text.lines().map(line -> cleanLine("address", line)).filter(line -> !line.isEmpty()).toList();
+  }
+
+  static List<String> requirePrintable(List<String> lines) {
     if (lines.isEmpty()) {
       throw new MalformedDataException("address is empty");
     }
@@ -79,22 +90,8 @@ final class VoterCells {
     return lines;
   }
 
-  /** Returns the ISO 639 code for a tag or a language's name, or an empty string for none. */
-  static String parseLanguage(String cell) {
-    String code =
-        LANGUAGE_CODES.get(
-            CsvTable.normalizeValue(Normalizer.normalize(cell, Normalizer.Form.NFKC))
-                .replace('_', '-')
-                .replace(".", "")
-                .split("-", 2)[0]);
-    if (code == null) {
-      throw createError("language", cell, "is not a language such as de, fr-CH or English");
-    }
-    return code;
-  }
-
   /** Returns the value of a cell without a text marker. */
-  static String unwrapCell(VoterField field, String cell) {
+  static String unwrapCell(FieldName field, String cell) {
     if (cell.startsWith("#") && SPREADSHEET_ERROR.matcher(cell).matches()) {
       throw createError(field.toString(), cell, "is a spreadsheet's error value");
     }
@@ -150,22 +147,5 @@ final class VoterCells {
         value.isEmpty()
             ? fieldName + " is empty"
             : "%s \"%.60s\" %s".formatted(fieldName, value.strip(), cause));
-  }
-
-  private static Map<String, String> mapLanguageCodes() {
-    Map<String, String> codes =
-        new HashMap<>(
-            Map.of("", "", "d", "de", "e", "en", "f", "fr", "i", "it", "ger", "de", "fre", "fr"));
-    for (String code : Locale.getISOLanguages()) {
-      Locale language = Locale.of(code);
-      codes.put(code, code);
-      codes.put(language.getISO3Language(), code);
-      for (Locale displayLocale :
-          List.of(Locale.ENGLISH, Locale.GERMAN, Locale.FRENCH, Locale.ITALIAN)) {
-        codes.putIfAbsent(
-            CsvTable.normalizeValue(language.getDisplayLanguage(displayLocale)), code);
-      }
-    }
-    return codes;
   }
 }

@@ -1,67 +1,43 @@
 package org.mixvote.administration.voters;
 
-import static java.util.Objects.requireNonNull;
-
 import java.util.ArrayList;
-import java.util.Collections;
-import java.util.EnumMap;
+import java.util.Collection;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import java.util.Set;
-import java.util.regex.Pattern;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.mixvote.administration.input.CsvReader;
-import org.mixvote.administration.input.CsvTable;
 import org.mixvote.common.MalformedDataException;
 
-/** The columns of one voter list, and the conversion of its rows. */
+/** The columns from which each field of one voter list is read. */
 final class VoterColumns {
-  /** Spreadsheets keep 15 significant digits of a number. */
-  private static final Pattern TRUNCATED_NUMBER = Pattern.compile("[1-9]\\d{14}0+");
-
   private final CsvReader.Header header;
-  private final Map<VoterField, Integer> indexes = new EnumMap<>(VoterField.class);
-  private final List<String> ignoredNames = new ArrayList<>();
-  private final int minimumCellCount;
+  private final Map<FieldName, List<Integer>> indexes;
 
-  /** {@code overrides} gives a field's header; an empty header leaves the field unused. */
-  VoterColumns(CsvReader.Header header, Map<VoterField, String> overrides) {
+  VoterColumns(CsvReader.Header header, ListOptions options) {
     this.header = header;
-    for (int index = 0; index < header.names().size(); index++) {
-      String name = header.names().get(index);
-      Optional<VoterField> field = findField(name, overrides);
-      Integer earlierIndex = field.isPresent() ? indexes.put(field.get(), index) : null;
-      if (earlierIndex != null) {
-        throw new MalformedDataException(
-            "line %s: the columns \"%s\" and \"%s\" both give the field %s; rename one, or select one with --column"
-                .formatted(
-                    header.lineNumber(),
-                    header.names().get(earlierIndex),
-                    name,
-                    field.orElseThrow()));
-      }
-      if (field.isEmpty() && !name.isEmpty()) {
-        ignoredNames.add(name);
-      }
-    }
-    minimumCellCount = Collections.max(indexes.values()) + 1;
+    indexes = recognizeColumns(header.names(), options);
+    indexes.replaceAll(this::selectSingleColumn);
+    options
+        .columns()
+        .forEach((field, names) -> indexes.put(field, names.stream().map(this::getIndex).toList()));
   }
 
   /** Returns the columns that a header with {@code names} lacks for addressing a letter. */
-  static List<String> listMissingColumns(List<String> names, Map<VoterField, String> overrides) {
+  static List<String> listMissingColumns(List<String> names, ListOptions options) {
+    List<String> missingNames =
+        Stream.concat(streamAssignedNames(options), options.filters().keySet().stream())
+            .filter(name -> listIndexes(names, name).isEmpty())
+            .map(name -> '"' + name + '"')
+            .collect(Collectors.toCollection(ArrayList::new));
     Set<VoterField> fields =
-        names.stream()
-            .flatMap(name -> findField(name, overrides).stream())
+        Stream.concat(recognizeColumns(names, options).entrySet().stream(), options.columns().entrySet().stream())
+            .filter(entry -> !entry.getValue().isEmpty())
+            .map(entry -> entry.getKey().field())
             .collect(Collectors.toSet());
-    List<String> missingNames = new ArrayList<>();
-    overrides.forEach(
-        (field, name) -> {
-          if (!name.isEmpty() && !fields.contains(field)) {
-            missingNames.add('"' + name + '"');
-          }
-        });
     if (!fields.contains(VoterField.ID)) {
       missingNames.add("id");
     }
@@ -76,117 +52,91 @@ final class VoterColumns {
     return missingNames;
   }
 
-  List<String> getIgnoredNames() {
-    return List.copyOf(ignoredNames);
+  CsvReader.Header getHeader() {
+    return header;
   }
 
-  /** Returns the voter of {@code row}, or throws {@link MalformedDataException} with the cause. */
-  Voter parseVoter(CsvReader.Row row) {
-    Optional<String> cellCountError = header.findCellCountError(row, minimumCellCount);
-    if (cellCountError.isPresent()) {
-      throw new MalformedDataException("the row " + cellCountError.get());
+  /** Returns the index of the one column whose header is {@code name}. */
+  int getIndex(String name) {
+    List<Integer> matches = listIndexes(header.names(), name);
+    if (matches.size() != 1) {
+      throw new MalformedDataException(
+          "line %s: %s columns are named \"%s\"; rename all but one"
+              .formatted(header.lineNumber(), matches.size(), name));
     }
-    String id = VoterCells.parseId(getCell(row, VoterField.ID));
-    if (repeatsHeader(id)) {
-      throw new MalformedDataException("the row repeats the header");
-    }
-    return new Voter(
-        id,
-        VoterCells.parseName(joinName(row)),
-        VoterCells.parseAddress(joinAddress(row)),
-        VoterCells.parseLanguage(getCell(row, VoterField.LANGUAGE)));
+    return matches.getFirst();
   }
 
-  /** Returns what someone should check in a row that {@link #parseVoter} accepted. */
-  List<String> listWarnings(CsvReader.Row row, Voter voter) {
-    List<String> warnings = new ArrayList<>();
-    if (row.lastLineNumber() > row.firstLineNumber()
-        && row.cells().stream().anyMatch(this::resemblesRows)) {
-      warnings.add(
-          "a quoted cell extends to line %s and may contain other voters' rows"
-              .formatted(row.lastLineNumber()));
-    }
-    if (TRUNCATED_NUMBER.matcher(voter.id()).matches()) {
-      warnings.add(
-          "id \"%s\" has only zeros after 15 digits; a spreadsheet may have rounded it"
-              .formatted(voter.id()));
-    }
-    if (getCell(row, VoterField.ADDRESS).isEmpty() && getCell(row, VoterField.STREET).isEmpty()) {
-      warnings.add("the address has no street");
-    }
-    for (VoterField field :
-        List.of(
-            VoterField.FIRST_NAME, VoterField.LAST_NAME, VoterField.POSTAL_CODE, VoterField.CITY)) {
-      if (indexes.containsKey(field) && getCell(row, field).isEmpty()) {
-        warnings.add(field + " is empty");
-      }
-    }
-    return warnings;
+  List<Integer> getIndexes(FieldName field) {
+    return indexes.getOrDefault(field, List.of());
   }
 
-  private static Optional<VoterField> findField(String name, Map<VoterField, String> overrides) {
-    String header = VoterField.normalizeHeader(name);
-    if (header.isEmpty()) {
-      return Optional.empty();
+  boolean hasField(FieldName field) {
+    return !getIndexes(field).isEmpty();
+  }
+
+  /** Returns the headers of {@code field}, in the form of {@link Spelling#foldKey}. */
+  String foldHeaders(FieldName field) {
+    return Spelling.foldKey(
+        getIndexes(field).stream().map(header.names()::get).collect(Collectors.joining()));
+  }
+
+  Set<Integer> collectUsedIndexes() {
+    return indexes.values().stream().flatMap(Collection::stream).collect(Collectors.toSet());
+  }
+
+  /** Returns the cells of {@code field} in {@code row}, without text markers. */
+  List<String> readCells(CsvReader.Row row, FieldName field) {
+    List<String> cells = new ArrayList<>();
+    for (int index : getIndexes(field)) {
+      cells.add(VoterCells.unwrapCell(field, row.getCell(index)));
     }
+    return cells;
+  }
+
+  private static Map<FieldName, List<Integer>> recognizeColumns(
+      List<String> names, ListOptions options) {
+    Set<String> assignedKeys =
+        streamAssignedNames(options).map(Spelling::foldKey).collect(Collectors.toSet());
+    Map<FieldName, List<Integer>> indexes = new HashMap<>();
+    IntStream.range(0, names.size())
+        .filter(index -> !assignedKeys.contains(Spelling.foldKey(names.get(index))))
+        .forEach(
+            index ->
+                FieldName.findByHeader(names.get(index))
+                    .filter(field -> !options.columns().containsKey(field))
+                    .ifPresent(field -> indexes.computeIfAbsent(field, _ -> new ArrayList<>()).add(index)));
+    return indexes;
+  }
+
+  private static Stream<String> streamAssignedNames(ListOptions options) {
     return Stream.concat(
-            overrides.entrySet().stream()
-                .filter(override -> VoterField.normalizeHeader(override.getValue()).equals(header))
-                .map(Map.Entry::getKey),
-            Stream.of(VoterField.values())
-                .filter(field -> !overrides.containsKey(field) && field.matchesHeader(header)))
-        .findFirst();
+        options.columns().values().stream().flatMap(Collection::stream),
+        options.ignoredColumns().stream());
   }
 
-  private boolean repeatsHeader(String id) {
-    String idHeader = header.names().get(requireNonNull(indexes.get(VoterField.ID)));
-    return id.length() == idHeader.length()
-        && id.chars().noneMatch(Character::isDigit)
-        && CsvTable.normalizeColumnName(id).equals(idHeader);
+  private static List<Integer> listIndexes(List<String> names, String name) {
+    String key = Spelling.foldKey(name);
+    return IntStream.range(0, names.size())
+        .filter(index -> key.isEmpty() ? names.get(index).equals(name) : Spelling.foldKey(names.get(index)).equals(key))
+        .boxed()
+        .toList();
   }
 
-  private boolean resemblesRows(String cell) {
-    return cell.lines().count() > 1
-        && cell.chars().filter(character -> character == header.separator()).count()
-            >= header.names().size() - 1;
-  }
-
-  /** Beside a first name and no last name, "name" is the family name, as in German and French. */
-  private String joinName(CsvReader.Row row) {
-    String name = getCell(row, VoterField.NAME);
-    boolean hasSeparateParts =
-        indexes.containsKey(VoterField.LAST_NAME) && indexes.containsKey(VoterField.FIRST_NAME);
-    if (hasSeparateParts
-        ? !name.isEmpty()
-        : name.startsWith(getCell(row, VoterField.FIRST_NAME) + " ")) {
-      return name;
+  /** Beside "Residential city", a column "City" names a district. */
+  private List<Integer> selectSingleColumn(FieldName field, List<Integer> matches) {
+    List<Integer> prefixed =
+        matches.stream().filter(index -> FieldName.hasAddressPrefix(header.names().get(index))).toList();
+    List<Integer> selected = prefixed.isEmpty() ? matches : prefixed;
+    if (selected.size() > 1) {
+      throw new MalformedDataException(
+          "line %s: the columns \"%s\" and \"%s\" both give the field %s; rename one, or select one with --column"
+              .formatted(
+                  header.lineNumber(),
+                  header.names().get(selected.get(0)),
+                  header.names().get(selected.get(1)),
+                  field));
     }
-    return String.join(
-        " ",
-        getCell(row, VoterField.FIRST_NAME),
-        getCell(row, VoterField.MIDDLE_NAME),
-        name,
-        getCell(row, VoterField.LAST_NAME));
-  }
-
-  private String joinAddress(CsvReader.Row row) {
-    return String.join(
-        "\n",
-        getCell(row, VoterField.ADDRESS),
-        getCell(row, VoterField.ADDRESS_2),
-        getCell(row, VoterField.ADDRESS_3),
-        getCell(row, VoterField.ADDRESS_4),
-        getCell(row, VoterField.STREET) + " " + getLabel(row, VoterField.HOUSE_NUMBER),
-        getLabel(row, VoterField.POSTAL_CODE) + " " + getCell(row, VoterField.CITY),
-        getCell(row, VoterField.COUNTRY));
-  }
-
-  private String getLabel(CsvReader.Row row, VoterField field) {
-    return VoterCells.parseLabel(field, getCell(row, field));
-  }
-
-  private String getCell(CsvReader.Row row, VoterField field) {
-    Integer index = indexes.get(field);
-    return index == null ? "" : VoterCells.unwrapCell(field, row.getCell(index));
+    return selected;
   }
 }

@@ -1,48 +1,61 @@
 package org.mixvote.administration.voters;
 
-import java.text.Normalizer;
-import java.util.List;
+import java.util.Collections;
+import java.util.EnumSet;
 import java.util.Locale;
+import java.util.Set;
+import java.util.regex.Pattern;
 
 /** The meaning of a voter list's column, with the headers that are recognised besides its name. */
-public enum VoterField {
-  ID("voterid personid identifier personennummer personennr identifiant"),
-  NAME("fullname votername nom nomcomplet"),
-  FIRST_NAME("firstnames givenname givennames forename vorname vornamen prenom prenoms"),
-  MIDDLE_NAME("middlenames"),
-  LAST_NAME("surname familyname nachname familienname nomdefamille"),
-  ADDRESS("address1 addressline1 postaladdress streetaddress adresse anschrift"),
-  ADDRESS_2("addressline2 adresszusatz complementdadresse"),
-  ADDRESS_3("addressline3"),
-  ADDRESS_4("addressline4"),
-  STREET("strasse rue"),
-  HOUSE_NUMBER("houseno hausnummer hausnr numeroderue"),
-  POSTAL_CODE("postcode zip zipcode plz postleitzahl codepostal npa"),
-  CITY("town ort wohnort ville localite"),
-  COUNTRY("land pays"),
-  LANGUAGE("sprache langue");
+enum VoterField {
+  ID("(sos)?voterid|personid|identifier|personennummer|personennr|identifiant"),
+  NAME("(full|voter|elector)name|nom|nomcomplet"),
+  FIRST_NAME("firstnames|givennames?|forenames?|vornamen?|prenoms?"),
+  MIDDLE_NAME("middlenames|middleinitial"),
+  LAST_NAME("surname|familyname|nachname|familienname|nomdefamille"),
+  NAME_SUFFIX("suffix|suffixname"),
+  ADDRESS(matchAddressLine(1) + "|(postal|street)address1?|adresse|anschrift"),
+  ADDRESS_2(matchAddressLine(2) + "|secondaryaddr(ess)?|adresszusatz|complementdadresse"),
+  ADDRESS_3(matchAddressLine(3)),
+  ADDRESS_4(matchAddressLine(4)),
+  ADDRESS_5(matchAddressLine(5)),
+  ADDRESS_6(matchAddressLine(6)),
+  ADDRESS_7(matchAddressLine(7)),
+  ADDRESS_8(matchAddressLine(8)),
+  ADDRESS_9(matchAddressLine(9)),
+  STREET("strasse|rue"),
+  HOUSE_NUMBER("houseno|hausnummer|hausnr|numeroderue"),
+  HOUSE_NUMBER_SUFFIX("(hausnummer|hausnr)zusatz"),
+  POSTAL_CODE("postcode|zip|zipcode|plz|postleitzahl|codepostal|npa"),
+  CITY("town|ort|wohnort|ville|localite"),
+  STATE("province"),
+  COUNTRY("land|pays"),
+  LANGUAGE("sprache|korrespondenzsprache|langue");
 
-  private final String aliases;
+  static final Set<VoterField> ADDRESS_LINES =
+      Collections.unmodifiableSet(EnumSet.range(ADDRESS, ADDRESS_9));
+
+  private final Pattern headers;
 
   VoterField(String aliases) {
-    this.aliases = aliases;
+    headers = Pattern.compile(Spelling.foldKey(name()) + "|" + aliases);
   }
 
-  /** Returns the form in which headers are compared: lower-case letters and digits, unaccented. */
-  static String normalizeHeader(String header) {
-    return Normalizer.normalize(header, Normalizer.Form.NFKD)
-        .toLowerCase(Locale.ROOT)
-        .replace("ß", "ss")
-        .replaceAll("[^\\p{L}\\p{N}]", "");
+  /** Tests a header in the form of {@link Spelling#foldKey}. */
+  boolean matchesHeader(String foldedHeader) {
+    return headers.matcher(foldedHeader).matches();
   }
 
-  boolean matchesHeader(String normalizedHeader) {
-    return normalizedHeader.equals(normalizeHeader(name()))
-        || List.of(aliases.split(" ", -1)).contains(normalizedHeader);
+  boolean isAddressPart() {
+    return compareTo(ADDRESS) >= 0 && compareTo(COUNTRY) <= 0;
   }
 
   @Override
   public String toString() {
     return name().toLowerCase(Locale.ROOT);
+  }
+
+  private static String matchAddressLine(int lineNumber) {
+    return "(addr|address|addressline|adresse|adresszeile)" + lineNumber;
   }
 }

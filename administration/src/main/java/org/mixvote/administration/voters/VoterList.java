@@ -1,5 +1,6 @@
 package org.mixvote.administration.voters;
 
+import java.util.List;
 import static java.util.Objects.requireNonNull;
 
 import java.io.IOException;
@@ -15,10 +16,8 @@ import org.mixvote.common.MalformedDataException;
 
 /**
  * A CSV export of the electoral register. Reading it takes memory independent of its row count.
- *
- * @param columnOverrides headers for fields whose column is not recognised
  */
-public record VoterList(Path file, Map<VoterField, String> columnOverrides) {
+public record VoterList(Path file, ListOptions options) {
   private static final long MAXIMUM_BYTE_COUNT = 16L << 30;
 
   /** Checks every row, and creates {@code reportFile}. */
@@ -39,41 +38,64 @@ public record VoterList(Path file, Map<VoterField, String> columnOverrides) {
       throws IOException {
     VoterStore.writeHeader(store);
     return TextFiles.parseFile(
-        file, MAXIMUM_BYTE_COUNT, reader -> sortRows(openCsv(reader), key, reportFile, store));
+        file, MAXIMUM_BYTE_COUNT, options.encoding(), ", or name its encoding, as in --encoding windows-1252", reader -> sortRows(openCsv(reader), key, reportFile, store));
   }
 
   private CsvReader openCsv(Reader reader) throws IOException {
+    if (!options.hasHeader()) {
+      CsvReader csv = CsvReader.openWithoutHeader(reader);
+      List<String> missingNames = VoterColumns.listMissingColumns(csv.getHeader().names(), options);
+      if (!missingNames.isEmpty()) {
+        throw new MalformedDataException(
+            "has no column %s; --column FIELD=NUMBER selects one of the columns 1 to %s"
+                .formatted(String.join(", ", missingNames), csv.getHeader().cellCount()));
+      }
+      return csv;
+    }
     try {
       return CsvReader.open(
-          reader, names -> VoterColumns.listMissingColumns(names, columnOverrides));
+          reader, names -> VoterColumns.listMissingColumns(names, options));
     } catch (MalformedDataException exception) {
       throw new MalformedDataException(
-          exception.getMessage() + "; --column FIELD=HEADER selects a column", exception);
+          exception.getMessage() + "; --column FIELD=HEADER selects a column, or FIELD=NUMBER with --no-header", exception);
     }
   }
 
   private ImportSummary sortRows(
       CsvReader csv, AssignmentKey key, Path reportFile, OutputStream store) throws IOException {
-    VoterColumns columns = new VoterColumns(csv.getHeader(), columnOverrides);
+    VoterColumns columns = new VoterColumns(csv.getHeader(), options);
+    RowSelector selector = new RowSelector(columns, options);
+    VoterSample sample = new VoterSample();
     Path directory = requireNonNull(reportFile.toAbsolutePath().getParent());
     try (ImportReport report = new ImportReport(directory);
         ExternalSorter candidates = new ExternalSorter(directory);
+        ExternalSorter voters = new ExternalSorter(directory);
         DuplicateFilter filter =
             new DuplicateFilter(
                 directory,
                 report,
-                accepted -> RecordFile.writeRecord(store, accepted.getStoredRecord()))) {
-      RowValidator validator = new RowValidator(columns, key, report, candidates);
+                accepted -> {
+                  voters.addRecord(accepted.getOrderedRecord());
+                  sample.addVoter(accepted.getLineNumber(), accepted.decodeVoter());
+                })) {
+      RowValidator validator = new RowValidator(columns, selector, options.country(), key, report, candidates);
       validator.validateRows(csv);
+      selector.requireNoUnusedStatus();
       int acceptedCount = filter.filterCandidates(candidates);
+      voters.drainRecords(record -> RecordFile.writeRecord(store, Candidate.extractStoredRecord(record)));
       return new ImportSummary(
           csv.getHeader().lineNumber(),
           validator.getRowCount(),
           acceptedCount,
           report.getRejectedCount(),
+          selector.getExcludedCount(),
           validator.getEmptyCount(),
           report.getWarningCount(),
-          columns.getIgnoredNames(),
+          selector.countExcludedValues(),
+          selector.listUnusedNames(),
+          sample.countLanguages(),
+          validator.getCountry().orElse(null),
+          sample.listEnvelopes(),
           report.writeFile(reportFile));
     }
   }

@@ -22,7 +22,6 @@ import org.mixvote.election.json.Constraints;
 
 /** A registrar's file of voters in roll order. A record is a checksum, a tag and the voter. */
 public record VoterStore(Path file, int rollSize) {
-  private static final Pattern ACCENT = Pattern.compile("\\p{InCombiningDiacriticalMarks}");
   private static final byte[] HEADER = ByteWriter.withLabel("mixvote/v1/voter-store").toBytes();
   private static final int TAG_OFFSET = Integer.BYTES;
   private static final int VOTER_OFFSET = TAG_OFFSET + Assignment.TAG_BYTE_COUNT;
@@ -58,28 +57,19 @@ public record VoterStore(Path file, int rollSize) {
 
   /** Returns the first voters whose id is {@code query}, or whose name has all of its words. */
   public List<NumberedVoter> searchVoters(String query, int maximumCount) throws IOException {
-    String text = CsvTable.normalizeValue(query);
-    String id = Voter.normalizeId(text);
-    List<String> words = List.of(foldName(text).split("[ ,]+", -1));
-    boolean isName = text.chars().noneMatch(Character::isDigit);
+    String id = Voter.foldId(query);
+    NameQuery nameQuery = new NameQuery(query);
+    boolean isName = query.chars().noneMatch(Character::isDigit);
     List<NumberedVoter> matches = new ArrayList<>();
     readVoters(
         _ -> matches.size() < maximumCount,
         entry -> {
-          String name = foldName(entry.voter().name());
-          if (Voter.normalizeId(entry.voter().id()).equals(id)
-              || (isName && words.stream().allMatch(name::contains))) {
+          if (Voter.foldId(entry.voter().id()).equals(id)
+              || (isName && nameQuery.matchesName(entry.voter().name()))) {
             matches.add(entry);
           }
         });
     return matches;
-  }
-
-  /** Returns the form in which names are searched: in lower case and without accents. */
-  private static String foldName(String name) {
-    String decomposedName =
-        Normalizer.normalize(name.toLowerCase(Locale.ROOT), Normalizer.Form.NFD);
-    return ACCENT.matcher(decomposedName).replaceAll("");
   }
 
   static void writeHeader(OutputStream output) throws IOException {

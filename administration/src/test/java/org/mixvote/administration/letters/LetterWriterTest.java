@@ -1,5 +1,6 @@
 package org.mixvote.administration.letters;
 
+import org.mixvote.common.Hash;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -86,6 +87,21 @@ class LetterWriterTest {
     assertThat(
             Files.getPosixFilePermissions(directory.resolve("0/mail-merge-00000010-00000011.csv")))
         .isEqualTo(PosixFilePermissions.fromString("rw-------"));
+  }
+
+  @Test
+  void keepsALanguageThatHasNoLetter() throws IOException {
+    CSVRecord row = writeMailMerge(0, SpreadsheetCsv.COMMA, ',').get(setup.findRollIndex("9"));
+
+    assertThat(row.toMap()).containsEntry("language", "ja").containsEntry("letter_language", "en");
+    assertThat(row.get("link")).contains("&lang=ja&");
+  }
+
+  @Test
+  void tellsVotersHowToRecognizeThePage() throws IOException {
+    assertThat(writeLetter(setup.findRollIndex("105")))
+        .content(UTF_8)
+        .contains("0123abcd 0123abcd", "All letters must show the same address", "Camera app");
   }
 
   @Test
@@ -179,9 +195,9 @@ class LetterWriterTest {
         .contains(buildExpectedLink(3));
   }
 
-  private static String buildExpectedLink(int rollIndex) {
-    return "https://vote.example.org/#election=%s&voter=%s&code=&code=%s"
-        .formatted(setup.getManifest().getElectionId(), rollIndex, getCode(1, rollIndex));
+  private static String buildExpectedLink(int rollIndex) throws IOException {
+    return "https://vote.example.org/#election=%s&lang=%s&voter=%s&code=&code=%s"
+        .formatted(setup.getManifest().getElectionId(), setup.getRegistrar(1).getVoters().readVoter(rollIndex).voter().language(), rollIndex, getCode(1, rollIndex));
   }
 
   private static String getCode(int registrarIndex, int rollIndex) {
@@ -189,7 +205,7 @@ class LetterWriterTest {
   }
 
   private Path writeLetter(int rollIndex) throws IOException {
-    Mailing mailing = new Mailing(setup.getManifest(), 1, PAGE_URL, Language.EN);
+    Mailing mailing = new Mailing(setup.getManifest(), 1, PAGE_URL, Language.EN).withPageHash(Hash.fromHex("0123abcd".repeat(8)));
     Path output = directory.resolve("letter-" + rollIndex);
     new LetterWriter(setup.getRegistrar(1), mailing, new PrintFormat(mailing))
         .writeBatches(new IndexRange(rollIndex, rollIndex + 1), 1000, output, _ -> {});
@@ -205,6 +221,7 @@ class LetterWriterTest {
                 setup.getRegistrar(registrarIndex), mailing, new MailMergeFormat(mailing, csv))
             .writeBatches(new IndexRange(0, TestSetup.ROLL_SIZE), 5, output, _ -> {});
     assertThat(summary.firstVoterByScript()).containsOnlyKeys("ARABIC", "HAN");
+    assertThat(summary.fallbackCounts()).isEqualTo(Map.of("ja", 1L));
     List<CSVRecord> rows = new ArrayList<>();
     try (Stream<Path> files = Files.list(output)) {
       for (Path file : files.sorted().toList()) {

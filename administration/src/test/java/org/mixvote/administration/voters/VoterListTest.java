@@ -1,5 +1,6 @@
 package org.mixvote.administration.voters;
 
+import java.util.Optional;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -58,6 +59,24 @@ class VoterListTest {
     assertThat(new VoterStore(directory.resolve("store-1"), voterCount).searchVoters(query, 10))
         .map(match -> match.voter().id())
         .containsExactly("007");
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      quoteCharacter = '"',
+      value = {"D'Arcy,1.1", "darcy,1.1", "11,1.1", "Michal Sorensen,2", "GROSS,3", "isik,4", "نیکنام,5"})
+  void findsAVoterInAnotherSpelling(String query, String expectedId) throws IOException {
+    importText(
+        "id,name,address\n1.1,Maeve D’Arcy,Sion\n2,Michał Sørensen,Sion\n3,Uwe Groß,Sion\n4,Ali Işık,Sion\n5,نیک\u200cنام,Sion");
+    assertThat(new VoterStore(directory.resolve("store-1"), 5).searchVoters(query, 10))
+        .map(match -> match.voter().id())
+        .containsExactly(expectedId);
+  }
+
+  @Test
+  void assignsTheSameNumbersToTwoRegistersSpellings() throws IOException {
+    assertThat(importText("id,name,address\n1.01,Uwe Groß,Sion\n2,Ali Işık,Sion\n3,Zoë D’Arcy-Roy,Sion").assignmentHash())
+        .isEqualTo(importText("id,name,address\n101,UWE GROSS,Sion\n2,ALİ IŞIK,Sion\n3,DARCY ROY ZOE,Sion").assignmentHash());
   }
 
   static Stream<byte[]> listEquivalentFiles() {
@@ -190,10 +209,10 @@ class VoterListTest {
   void selectsColumnsByOverride() throws IOException {
     byte[] content = "id,AHV-Nr.,name,address\n1,756,Ann,Bern".getBytes(UTF_8);
 
-    assertThat(importBytes(content, Map.of(VoterField.ID, "ahv nr")).voters())
+    assertThat(importBytes(content, Map.of(FieldName.parse("id"), List.of("ahv nr"))).voters())
         .map(Voter::id)
         .containsExactly("756");
-    assertThatThrownBy(() -> importBytes(content, Map.of(VoterField.CITY, "Gemeinde")))
+    assertThatThrownBy(() -> importBytes(content, Map.of(FieldName.parse("city"), List.of("Gemeinde"))))
         .hasMessageContaining("line 1: the header has no column \"Gemeinde\"");
   }
 
@@ -236,11 +255,11 @@ class VoterListTest {
     return importBytes(text.getBytes(UTF_8), Map.of());
   }
 
-  private Result importBytes(byte[] content, Map<VoterField, String> overrides) throws IOException {
+  private Result importBytes(byte[] content, Map<FieldName, List<String>> columns) throws IOException {
     Path reportFile = directory.resolve("report-" + ++importCount);
     Path storeFile = directory.resolve("store-" + importCount);
     ImportSummary summary =
-        new VoterList(Files.write(directory.resolve("list"), content), overrides)
+        new VoterList(Files.write(directory.resolve("list"), content), new ListOptions(columns, Map.of(), List.of(), UTF_8, true, Optional.empty()))
             .importRows(KEY, reportFile, storeFile);
     VoterStore store = new VoterStore(storeFile, summary.acceptedCount());
     List<Voter> voters = new ArrayList<>();

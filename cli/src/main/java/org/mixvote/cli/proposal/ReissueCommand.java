@@ -1,5 +1,6 @@
 package org.mixvote.cli.proposal;
 
+import org.mixvote.administration.letters.LetterWriter;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
@@ -130,10 +131,11 @@ public final class ReissueCommand {
       Receipt receipt = ProposalFiles.readReceipt(receiptFile, manifest);
       Optional<String> newAddress =
           Optional.ofNullable(addressLines).map(lines -> String.join("\n", lines));
-      NumberedVoter recipient =
-          letters
-              .createWriter(manifest, data.openDirectory(key))
-              .writeReissuedLetter(receipt, newAddress, letterFile);
+      LetterWriter writer = letters.createWriter(manifest, data.openDirectory(key));
+      NumberedVoter recipient = writer.writeReissuedLetter(receipt, newAddress, letterFile);
+      if (writer.lacksLanguage(recipient.voter())) {
+        output.printProgress("The letter is not in the voter's language: " + recipient.voter().language());
+      }
       output.printResult(
           recipient,
           "%s\nKeep %s secret, and send it to this voter only."

@@ -1,5 +1,6 @@
 package org.mixvote.cli.setup;
 
+import org.mixvote.common.Hash;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.Objects;
@@ -26,6 +27,9 @@ public final class LetterOptions {
 
   @Option(names = "--url", required = true, paramLabel = "URL", description = "The voting page.")
   String pageUrl;
+
+  @Option(names = "--page-hash", paramLabel = "HEX", description = "The output of 'page hash', to print on each letter.")
+  @Nullable Hash pageHash;
 
   @Option(names = "--format", description = "html for printable letters, csv for a mail merge.")
   Format format = Format.HTML;
@@ -54,6 +58,9 @@ public final class LetterOptions {
             BoardOptions.parseUrl(pageUrl),
             Objects.requireNonNullElse(
                 language, Language.listOffered(manifest.getTitle()).getFirst()));
+    if (pageHash != null) {
+      mailing = mailing.withPageHash(pageHash);
+    }
     if (postponementFile != null) {
       mailing =
           mailing.withPostponement(

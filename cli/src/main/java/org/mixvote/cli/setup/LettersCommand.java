@@ -1,5 +1,6 @@
 package org.mixvote.cli.setup;
 
+import org.mixvote.administration.voters.ValueCounts;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.Objects;
@@ -71,6 +72,11 @@ final class LettersCommand implements Callable<Integer> {
                 output.printProgress(
                     "Printing needs a font for the script %s: proofread the letter of voter number %s."
                         .formatted(script, rollIndex)));
+    if (!summary.fallbackCounts().isEmpty()) {
+      output.printProgress(
+          "Letters in %s instead of the voter's language: %s"
+              .formatted(summary.fallbackLanguage().getTag(), ValueCounts.formatCounts(summary.fallbackCounts())));
+    }
     output.printResult(
         summary,
         "Wrote %s letters in %s files to %s. Keep them secret, and use another print shop than the other registrars."

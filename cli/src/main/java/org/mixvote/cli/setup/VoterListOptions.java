@@ -1,5 +1,15 @@
 package org.mixvote.cli.setup;
 
+import org.mixvote.administration.voters.FieldName;
+import org.mixvote.administration.voters.IsoCodes;
+import org.mixvote.administration.voters.ListOptions;
+import org.mixvote.cli.UsageException;
+import java.util.List;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.function.Function;
+import java.nio.charset.Charset;
+import java.nio.charset.StandardCharsets;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.Map;
@@ -8,7 +18,7 @@ import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 import org.mixvote.administration.voters.ImportReport;
 import org.mixvote.administration.voters.ImportSummary;
-import org.mixvote.administration.voters.VoterField;
+import org.mixvote.common.MalformedDataException;
 import org.mixvote.administration.voters.VoterList;
 import org.mixvote.cli.OutputFiles;
 import picocli.CommandLine.Option;
@@ -30,8 +40,33 @@ final class VoterListOptions {
   @Option(
       names = "--column",
       paramLabel = "FIELD=HEADER",
-      description = "The column of a field, as in id=AHV-Nr. FIELD= leaves the field unused.")
-  @Nullable Map<VoterField, String> columnOverrides;
+      description =
+          "The column of a field, as in id=AHV-Nr. Repeat it to join columns in order. FIELD= leaves the field unused.")
+  @Nullable List<String> columns;
+
+  @Option(
+      names = "--where",
+      paramLabel = "HEADER=VALUE",
+      description = "Keep only the rows that have one of the given values in each named column.")
+  @Nullable List<String> filters;
+
+  @Option(
+      names = "--ignore-column",
+      paramLabel = "HEADER",
+      description = "A column that gives no field and does not decide who may vote.")
+  @Nullable List<String> ignoredColumns;
+
+  @Option(names = "--no-header", description = "The list has no header: each HEADER is a column number, from 1.")
+  boolean hasNoHeader;
+
+  @Option(names = "--encoding", paramLabel = "NAME", description = "The list's encoding, such as windows-1252.")
+  Charset encoding = StandardCharsets.UTF_8;
+
+  @Option(
+      names = "--country",
+      paramLabel = "CODE",
+      description = "The country of addresses that name none, such as US. By default it is inferred.")
+  @Nullable String country;
 
   @Option(
       names = "--expect-rejected",
@@ -40,7 +75,40 @@ final class VoterListOptions {
   long expectedRejectedCount;
 
   VoterList getVoterList() {
-    return new VoterList(listFile, Objects.requireNonNullElse(columnOverrides, Map.of()));
+    Map<FieldName, List<String>> headersByField = groupPairs("--column", columns, FieldName::parse);
+    headersByField.values().forEach(headers -> headers.removeIf(String::isEmpty));
+    return new VoterList(
+        listFile,
+        new ListOptions(
+            headersByField,
+            groupPairs("--where", filters, header -> header),
+            Objects.requireNonNullElse(ignoredColumns, List.of()),
+            encoding,
+            !hasNoHeader,
+            Optional.ofNullable(country).map(VoterListOptions::parseCountry)));
+  }
+
+  private static String parseCountry(String text) {
+    return IsoCodes.findCountry(text)
+        .orElseThrow(() -> new UsageException("--country is \"%s\", expected a code such as US".formatted(text)));
+  }
+
+  /** Groups the values of KEY=VALUE arguments by key, in their order. */
+  private static <K> Map<K, List<String>> groupPairs(
+      String optionName, @Nullable List<String> pairs, Function<String, K> keyParser) {
+    Map<K, List<String>> valuesByKey = new LinkedHashMap<>();
+    for (String pair : Objects.requireNonNullElse(pairs, List.<String>of())) {
+      String[] parts = pair.split("=", 2);
+      if (parts.length < 2) {
+        throw new UsageException("%s is \"%s\", expected an equals sign".formatted(optionName, pair));
+      }
+      try {
+        valuesByKey.computeIfAbsent(keyParser.apply(parts[0]), _ -> new ArrayList<>()).add(parts[1]);
+      } catch (MalformedDataException exception) {
+        throw new UsageException(optionName + ": " + exception.getMessage());
+      }
+    }
+    return valuesByKey;
   }
 
   /** Replaces an earlier report, and refuses any other existing file. */

@@ -1,5 +1,6 @@
 package org.mixvote.testkit.fuzz;
 
+import org.mixvote.administration.voters.ListOptions;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.mixvote.testkit.fuzz.Samples.ELECTION;
@@ -207,7 +208,7 @@ record FileTargets(Path directory) {
   private void checkVoterList(Path file) throws IOException {
     Path reportFile = createPath("report.csv");
     Files.deleteIfExists(reportFile);
-    new VoterList(file, Map.of()).checkRows(reportFile);
+    new VoterList(file, ListOptions.DEFAULT).checkRows(reportFile);
   }
 
   private FuzzTarget createPointCacheTarget() throws IOException {

@@ -1,0 +1,135 @@
+package org.mixvote.administration.voters;
+
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Set;
+import java.util.function.Consumer;
+import java.util.regex.Pattern;
+import java.util.stream.IntStream;
+
+/** Arranges the parts of an address as its country's post expects, and prints none twice. */
+final class AddressLayout {
+  private static final Set<String> NUMBER_BEFORE_STREET =
+      Set.of("AU", "CA", "FR", "GB", "IE", "IN", "LU", "MC", "NZ", "SG", "US", "ZA");
+  private static final Set<String> CODE_AFTER_CITY = Set.of("AU", "CA", "IN", "JP", "NZ", "SG", "US");
+  private static final Set<String> CODE_BELOW_CITY = Set.of("BR", "GB", "IE", "ZA");
+  private static final Set<String> FIVE_DIGIT_CODES = Set.of("DE", "ES", "FI", "FR", "IT", "MX", "US");
+  private static final Pattern SHORTENED_CODE = Pattern.compile("\\d{4}( ?\\d{4})?");
+  private static final Pattern EXTENDED_ZIP_CODE = Pattern.compile("^(\\d{5}) ?(\\d{4})$");
+  private static final int MAXIMUM_JOINED_LINE_COUNT = 16;
+
+  private final AddressParts parts;
+  private final String countryCode;
+  private final List<String> lines;
+
+  private AddressLayout(AddressParts parts, String countryCode) {
+    this.parts = parts;
+    this.countryCode = countryCode;
+    lines = new ArrayList<>(parts.getLines());
+  }
+
+  /** Returns the lines below the name. {@code defaultCountry} is an ISO code, or empty. */
+  static List<String> formatLines(
+      AddressParts parts, String defaultCountry, Consumer<String> warningListener) {
+    String country = parts.readPart(VoterField.COUNTRY);
+    AddressLayout layout =
+        new AddressLayout(parts, country.isEmpty() ? defaultCountry : IsoCodes.findCountry(country).orElse(""));
+    layout.removeLine(country);
+    layout.addStreet();
+    layout.addLocality(warningListener);
+    layout.lines.add(country);
+    return VoterCells.requirePrintable(
+        joinExcessLines(VoterCells.splitAddress(String.join("\n", layout.lines))));
+  }
+
+  private void addStreet() {
+    String street = parts.getStreet();
+    String number = parts.readPart(VoterField.HOUSE_NUMBER);
+    String suffix = parts.readPart(VoterField.HOUSE_NUMBER_SUFFIX);
+    boolean isLetter = suffix.length() == 1 && Character.isLetter(suffix.charAt(0));
+    String fullNumber = number + (isLetter ? "" : " ") + suffix;
+    if (street.isEmpty() && !lines.isEmpty()) {
+      street = lines.getFirst();
+    }
+    if (!hasLineWith(street, fullNumber)) {
+      removeLine(number);
+      replaceOrAddLine(
+          street,
+          NUMBER_BEFORE_STREET.contains(countryCode) ? fullNumber + " " + street : street + " " + fullNumber);
+    }
+  }
+
+  private void addLocality(Consumer<String> warningListener) {
+    String city = parts.readPart(VoterField.CITY);
+    String state = parts.readPart(VoterField.STATE);
+    String givenCode = parts.readPart(VoterField.POSTAL_CODE);
+    if (!givenCode.isEmpty() && hasLineWith(givenCode, city)) {
+      return;
+    }
+    removeLine(givenCode);
+    if (!state.equalsIgnoreCase(city)) {
+      removeLine(state);
+    }
+    String code = formatPostalCode(givenCode, warningListener);
+    if (CODE_BELOW_CITY.contains(countryCode)) {
+      replaceOrAddLine(city, city);
+      lines.addAll(List.of(state, code));
+    } else {
+      replaceOrAddLine(
+          city,
+          CODE_AFTER_CITY.contains(countryCode) ? String.join(" ", city, state, code) : String.join(" ", code, city, state));
+    }
+  }
+
+  private String formatPostalCode(String givenCode, Consumer<String> warningListener) {
+    String code = givenCode;
+    if (FIVE_DIGIT_CODES.contains(countryCode) && SHORTENED_CODE.matcher(code).matches()) {
+      code = "0" + code;
+      warningListener.accept(
+          "postal_code \"%s\" is too short for %s, and is printed with a leading zero"
+              .formatted(givenCode, countryCode));
+    }
+    return countryCode.equals("US") ? EXTENDED_ZIP_CODE.matcher(code).replaceFirst("$1-$2") : code;
+  }
+
+  private boolean hasLineWith(String firstPart, String secondPart) {
+    return lines.stream().anyMatch(line -> containsWords(line, firstPart) && containsWords(line, secondPart));
+  }
+
+  private static boolean containsWords(String line, String part) {
+    return part.isBlank()
+        || part.equals(line)
+        || (" " + Spelling.foldWords(line) + " ").contains(" " + Spelling.foldWords(part) + " ");
+  }
+
+  private void removeLine(String text) {
+    replaceOrAddLine(text, "");
+  }
+
+  private void replaceOrAddLine(String text, String replacement) {
+    int index =
+        text.isEmpty() ? -1 : lines.stream().map(Spelling::foldKey).toList().lastIndexOf(Spelling.foldKey(text));
+    if (index >= 0) {
+      lines.remove(index);
+    }
+    if (!replacement.isBlank()) {
+      lines.add(index < 0 ? lines.size() : index, replacement);
+    }
+  }
+
+  /** Fits an envelope's window by joining the shortest adjacent lines, except the last three. */
+  private static List<String> joinExcessLines(List<String> allLines) {
+    List<String> lines = new ArrayList<>(allLines);
+    while (lines.size() > Voter.MAXIMUM_ADDRESS_LINE_COUNT && lines.size() <= MAXIMUM_JOINED_LINE_COUNT) {
+      int index =
+          IntStream.range(0, lines.size() - 4)
+              .boxed()
+              .min(Comparator.comparingInt(first -> lines.get(first).length() + lines.get(first + 1).length()))
+              .orElseThrow();
+      String nextLine = lines.remove(index + 1);
+      lines.set(index, lines.get(index) + ", " + nextLine);
+    }
+    return lines;
+  }
+}

@@ -1,0 +1,134 @@
+package org.mixvote.administration.voters;
+
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.regex.Pattern;
+import java.util.stream.IntStream;
+import org.mixvote.administration.input.CsvReader;
+import org.mixvote.administration.input.CsvTable;
+import org.mixvote.common.MalformedDataException;
+
+/** Applies the row filters, and detects unused columns that may state who is eligible. */
+final class RowSelector {
+  private static final int MAXIMUM_VALUE_COUNT = 20;
+  private static final Pattern STATUS_HEADER =
+      Pattern.compile(
+          """
+          statu[st]|eligib|deceased|death|^dead|activ|removed|removal|deleted|cancel|purge|marker|franchise
+          |aktiv|storben|todes|sterbe|wegzug|weggezogen|(stimm|wahl)(be)?recht
+          |^etat$|actif|deces|decede|radie|radiation|droitdevote|decesso|dirittodivoto
+          """,
+          Pattern.COMMENTS);
+  private static final Pattern INELIGIBLE_VALUE =
+      Pattern.compile(
+          """
+          (deceased|died|removed|deleted|cancell?ed|purged|inactive|ineligible|not\\ eligible|moved
+          |(ver|ge)storben|weggezogen|gelöscht|inaktiv|d[eé]c[eé]d[eé]e?|radiée?|inactif|decedut[oa])(?!\\p{L})
+          |(dead|(?-i:INA))$
+          """,
+          Pattern.COMMENTS | Pattern.CASE_INSENSITIVE | Pattern.UNICODE_CASE);
+
+  private record Filter(Set<String> acceptedValues, ValueCounts excludedValues) {}
+
+  private final CsvReader.Header header;
+  private final Map<Integer, Filter> filters = new TreeMap<>();
+  private final Map<Integer, ValueCounts> observedValues = new TreeMap<>();
+  private final Map<Integer, String> ineligibleValues = new TreeMap<>();
+  private final List<Integer> unusedIndexes;
+  private final int minimumCellCount;
+  private long excludedCount;
+
+  RowSelector(VoterColumns columns, ListOptions options) {
+    header = columns.getHeader();
+    options
+        .filters()
+        .forEach(
+            (name, values) ->
+                filters
+                    .computeIfAbsent(
+                        columns.getIndex(name), _ -> new Filter(new HashSet<>(), new ValueCounts(MAXIMUM_VALUE_COUNT)))
+                    .acceptedValues()
+                    .addAll(values.stream().map(CsvTable::normalizeValue).toList()));
+    Set<Integer> usedIndexes = new HashSet<>(columns.collectUsedIndexes());
+    usedIndexes.addAll(filters.keySet());
+    minimumCellCount = Collections.max(usedIndexes) + 1;
+    unusedIndexes =
+        IntStream.range(0, header.names().size()).filter(index -> !usedIndexes.contains(index)).boxed().toList();
+    // A column "State" may hold a status instead of a part of the address.
+    for (List<Integer> indexes : List.of(unusedIndexes, columns.getIndexes(FieldName.of(VoterField.STATE)))) {
+      indexes.forEach(index -> observedValues.put(index, new ValueCounts(MAXIMUM_VALUE_COUNT)));
+    }
+    observedValues.keySet().removeAll(filters.keySet());
+    options.ignoredColumns().forEach(name -> observedValues.remove(columns.getIndex(name)));
+  }
+
+  /** Thread-safe. Describes why the cells of {@code row} cannot be matched to the columns. */
+  Optional<String> findSyntaxError(CsvReader.Row row) {
+    return header.findSyntaxError(row, minimumCellCount);
+  }
+
+  /** Counts {@code row}, and returns whether to validate it. A malformed row is never excluded. */
+  boolean selectRow(CsvReader.Row row) {
+    if (findSyntaxError(row).isPresent()) {
+      return true;
+    }
+    for (Map.Entry<Integer, Filter> entry : filters.entrySet()) {
+      String cell = row.getCell(entry.getKey());
+      if (!entry.getValue().acceptedValues().contains(CsvTable.normalizeValue(cell))) {
+        entry.getValue().excludedValues().addValue(cell);
+        excludedCount++;
+        return false;
+      }
+    }
+    observedValues.forEach(
+        (index, counts) -> {
+          String cell = row.getCell(index);
+          if (counts.addValue(cell) && INELIGIBLE_VALUE.matcher(cell).lookingAt()) {
+            ineligibleValues.putIfAbsent(index, cell);
+          }
+        });
+    return true;
+  }
+
+  /** Refuses the list if an unused column distinguishes the selected rows by their status. */
+  void requireNoUnusedStatus() {
+    List<String> causes = new ArrayList<>();
+    observedValues.forEach(
+        (index, counts) -> {
+          String name = header.names().get(index);
+          String value = ineligibleValues.get(index);
+          if (value != null || (counts.toMap().size() > 1 && STATUS_HEADER.matcher(Spelling.foldKey(name)).find())) {
+            causes.add(
+                "the column \"%s\" looks like a status%s (%s)"
+                    .formatted(name, value == null ? "" : ", such as \"%.40s\"".formatted(value), ValueCounts.formatCounts(counts.toMap())));
+          }
+        });
+    if (!causes.isEmpty()) {
+      throw new MalformedDataException(
+          String.join("; ", causes)
+              + "; select the eligible rows with one --where HEADER=VALUE for each value, or pass --ignore-column HEADER");
+    }
+  }
+
+  long getExcludedCount() {
+    return excludedCount;
+  }
+
+  /** Returns, by header, the number of rows that each value excluded. */
+  Map<String, Map<String, Long>> countExcludedValues() {
+    Map<String, Map<String, Long>> counts = new TreeMap<>();
+    filters.forEach((index, filter) -> counts.put(header.names().get(index), filter.excludedValues().toMap()));
+    counts.values().removeIf(Map::isEmpty);
+    return counts;
+  }
+
+  List<String> listUnusedNames() {
+    return unusedIndexes.stream().map(header.names()::get).filter(name -> !name.isEmpty()).toList();
+  }
+}

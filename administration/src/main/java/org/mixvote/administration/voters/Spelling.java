@@ -1,0 +1,34 @@
+package org.mixvote.administration.voters;
+
+import java.text.Normalizer;
+import java.util.Locale;
+import java.util.regex.Pattern;
+
+/**
+ * Reduces text to the form in which two registers' spellings are equal. Voter numbers and codes
+ * derive from this form, so it must never change: a collation key would, with each Unicode release.
+ */
+final class Spelling {
+  private static final Pattern IGNORED = Pattern.compile("['`´ʻʼ‘’\\p{Cf}]");
+  private static final Pattern ACCENT = Pattern.compile("[\\u0300-\\u036f]");
+  private static final Pattern SEPARATORS = Pattern.compile("[^\\p{L}\\p{M}\\p{N}]+");
+
+  private Spelling() {}
+
+  /** Returns the words of {@code text} in upper case, without accents, between single spaces. */
+  static String foldWords(String text) {
+    // Both conversions are needed for the capital sharp s and the dotless i.
+    String upperCase =
+        Normalizer.normalize(IGNORED.matcher(text).replaceAll(""), Normalizer.Form.NFKD)
+            .toLowerCase(Locale.ROOT)
+            .toUpperCase(Locale.ROOT);
+    // NFKD does not decompose these strokes and ligatures.
+    String baseLetters = ACCENT.matcher(upperCase).replaceAll("").replace('Ł', 'L').replace('Ø', 'O').replace('Đ', 'D').replace("Æ", "AE").replace("Œ", "OE");
+    return SEPARATORS.matcher(baseLetters).replaceAll(" ").strip();
+  }
+
+  /** Returns only the letters and digits of {@code text}, in lower case and without accents. */
+  static String foldKey(String text) {
+    return foldWords(text).replace(" ", "").toLowerCase(Locale.ROOT);
+  }
+}

@@ -1,0 +1,65 @@
+package org.mixvote.cli;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.time.Duration;
+import java.util.Collection;
+import java.util.Collections;
+import java.util.List;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.mixvote.common.Hash;
+import picocli.CommandLine;
+import picocli.CommandLine.MaxValuesExceededException;
+import picocli.CommandLine.Model.OptionSpec;
+import picocli.CommandLine.OverwrittenOptionException;
+
+class RepeatedOptionTest {
+  @Test
+  void everyOptionKeepsBothValuesOrRefusesTheSecond() {
+    List<CommandLine> commands = streamCommands(Main.createCommandLine()).toList();
+    assertThat(commands).hasSizeGreaterThan(40);
+    for (CommandLine command : commands) {
+      command.getCommandSpec().parser().collectErrors(true);
+      command.getCommandSpec().options().forEach(option -> assertNoValueIsDropped(command, option));
+    }
+  }
+
+  private static void assertNoValueIsDropped(CommandLine command, OptionSpec option) {
+    String argument =
+        option.longestName() + (option.arity().max() == 0 ? "" : "=" + createValue(option));
+    List<Exception> errors =
+        command.parseArgs(Collections.nCopies(2, argument).toArray(String[]::new)).errors();
+    String description = command.getCommandSpec().qualifiedName() + " " + argument;
+    if (option.isMultiValue()) {
+      assertThat(option.<Object>getValue())
+          .as(description)
+          .isInstanceOfSatisfying(
+              Collection.class, values -> assertThat(values.size()).as(description).isEqualTo(2));
+    } else {
+      assertThat(errors)
+          .as(description)
+          .anyMatch(
+              error ->
+                  error instanceof OverwrittenOptionException
+                      || error instanceof MaxValuesExceededException);
+    }
+  }
+
+  private static String createValue(OptionSpec option) {
+    Class<?> type = option.auxiliaryTypes()[0];
+    if (type.isEnum()) {
+      return ((Enum<?>) type.getEnumConstants()[0]).name();
+    }
+    if (type == Duration.class) {
+      return "PT1S";
+    }
+    return type == Hash.class ? "1".repeat(64) : "1";
+  }
+
+  private static Stream<CommandLine> streamCommands(CommandLine command) {
+    return Stream.concat(
+        Stream.of(command),
+        command.getSubcommands().values().stream().flatMap(RepeatedOptionTest::streamCommands));
+  }
+}
