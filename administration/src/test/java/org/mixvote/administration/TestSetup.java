@@ -1,6 +1,5 @@
 package org.mixvote.administration;
 
-import org.mixvote.administration.voters.ListOptions;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -12,6 +11,7 @@ import org.mixvote.administration.draft.ElectionDraft;
 import org.mixvote.administration.registrar.RegistrarDirectory;
 import org.mixvote.administration.registrar.RollSigning;
 import org.mixvote.administration.voters.AssignmentKey;
+import org.mixvote.administration.voters.ListOptions;
 import org.mixvote.administration.voters.VoterList;
 import org.mixvote.common.Hash;
 import org.mixvote.election.manifest.LocalizedText;

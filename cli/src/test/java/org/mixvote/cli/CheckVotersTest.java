@@ -29,9 +29,17 @@ class CheckVotersTest {
   @TempDir Path directory;
 
   @ParameterizedTest
-  @CsvSource({"Voter status,A,D", "Date of death,'',2029-01-02", "Stimmrecht,1,0", "Note,'',Décédé en mai", "State,Current,Removed"})
+  @CsvSource({
+    "Voter status,A,D",
+    "Date of death,'',2029-01-02",
+    "Stimmrecht,1,0",
+    "Note,'',Décédé en mai",
+    "State,Current,Removed"
+  })
   void stopsAtAnUnusedStatusColumn(String header, String first, String second) throws IOException {
-    String list = "id,name,address,%s\n1,Ann Lee,Way 1,%s\n2,Bob Roy,Way 2,%s".formatted(header, first, second);
+    String list =
+        "id,name,address,%s\n1,Ann Lee,Way 1,%s\n2,Bob Roy,Way 2,%s"
+            .formatted(header, first, second);
 
     checkList(list, "").assertFailure(1, second + ": 1", "--where", "--ignore-column");
     assertThat(listEnvelopes(checkList(list, " --ignore-column " + header.replace(' ', '_'))))
@@ -40,7 +48,8 @@ class CheckVotersTest {
 
   @Test
   void selectsAndCountsRowsByTheirValues() throws IOException {
-    CommandResult result = checkList(STATUS_LIST, " --where Status=active --where status=Pending --where ward=North");
+    CommandResult result =
+        checkList(STATUS_LIST, " --where Status=active --where status=Pending --where ward=North");
 
     assertThat(listEnvelopes(result)).containsExactly("Ann Lee/Way 1", "Max Fox/Way 4");
     assertThat(result.getText("excluded_count")).isEqualTo("2");
@@ -49,7 +58,8 @@ class CheckVotersTest {
     checkList(STATUS_LIST, " --where ward=North").assertFailure(1, "Deceased: 1");
     checkList(STATUS_LIST, " --where ward=South").assertSuccess();
     checkList(STATUS_LIST, " --where stats=Active").assertFailure(1, "no column \"stats\"");
-    checkList(STATUS_LIST + "5,Ida,Way,5,Active,North", " --where status=Active").assertFailure(1, "has 6 cells");
+    checkList(STATUS_LIST + "5,Ida,Way,5,Active,North", " --where status=Active")
+        .assertFailure(1, "has 6 cells");
   }
 
   @Test
@@ -67,18 +77,28 @@ class CheckVotersTest {
             """,
             " --expect-rejected 3");
 
-    assertThat(listEnvelopes(result)).containsExactly("Ann Lee/Way 1", "Eve Kim/Way 4", "Max Fox/Way 4");
+    assertThat(listEnvelopes(result))
+        .containsExactly("Ann Lee/Way 1", "Eve Kim/Way 4", "Max Fox/Way 4");
   }
 
   @ParameterizedTest
   @CsvSource(
       delimiter = '|',
-      value = {"Ann,,Lee,NULL,NULL,NULL", "Ann,,Lee,*** Confidential ***,,Sion", "Ann,,Lee,\\N,,Sion", "Ann,,Lee,Adresse unbekannt,,",
-        "Ann,,Lee,XXXXX,,*", "NULL,,NULL,Way 1,,Sion", "Ann,,Lee,REDACTED,Flat 2,Sion", "Ann,,Lee,Way 1,,CONFIDENTIAL"})
+      value = {
+        "Ann,,Lee,NULL,NULL,NULL",
+        "Ann,,Lee,*** Confidential ***,,Sion",
+        "Ann,,Lee,\\N,,Sion",
+        "Ann,,Lee,Adresse unbekannt,,",
+        "Ann,,Lee,XXXXX,,*",
+        "NULL,,NULL,Way 1,,Sion",
+        "Ann,,Lee,REDACTED,Flat 2,Sion",
+        "Ann,,Lee,Way 1,,CONFIDENTIAL"
+      })
   void rejectsPlaceholdersButNoRealName(String row) throws IOException {
     CommandResult result =
         checkList(
-            "id,first name,middle name,last name,address,address 2,city\n1,Kit,NULL,Null,Way 1,NULL,Sion\n2,Na,,NA,Way 2,-,None\n3," + row,
+            "id,first name,middle name,last name,address,address 2,city\n1,Kit,NULL,Null,Way 1,NULL,Sion\n2,Na,,NA,Way 2,-,None\n3,"
+                + row,
             " --expect-rejected 1");
 
     assertThat(listEnvelopes(result)).containsExactly("Kit Null/Way 1/Sion", "Na NA/Way 2/None");
@@ -92,7 +112,8 @@ class CheckVotersTest {
             "a,b,c,d,e,f\nX-1,2,Lee,Ann,Sion,Way 1\nX,1-2,Roy,Bob,Sion,Way 2\nY,2,Kim,Eve,Sion,Way 3",
             " --column id=a --column id=b --column name=d --column NAME=c --column address=f --column address=e");
 
-    assertThat(listEnvelopes(result)).containsExactly("Ann Lee/Way 1/Sion", "Bob Roy/Way 2/Sion", "Eve Kim/Way 3/Sion");
+    assertThat(listEnvelopes(result))
+        .containsExactly("Ann Lee/Way 1/Sion", "Bob Roy/Way 2/Sion", "Eve Kim/Way 3/Sion");
   }
 
   @ParameterizedTest
@@ -124,14 +145,17 @@ class CheckVotersTest {
   void usesTheGivenCountry() throws IOException {
     String list = "id,name,street,house number,city\n1,Ann Lee,Bay Road,4,Nelson";
 
-    assertThat(listEnvelopes(checkList(list, " --country nz"))).containsExactly("Ann Lee/4 Bay Road/Nelson");
+    assertThat(listEnvelopes(checkList(list, " --country nz")))
+        .containsExactly("Ann Lee/4 Bay Road/Nelson");
     checkList(list, " --country Atlantis").assertFailure(2, "--country");
   }
 
   @Test
   void keepsEveryLanguage() throws IOException {
     CommandResult result =
-        checkList("id,name,address,language\n1,A,B,Português\n2,C,D,de\u200b\n3,E,F,Elvish\n4,G,H,#N/A\n5,I,J,日本語", "");
+        checkList(
+            "id,name,address,language\n1,A,B,Português\n2,C,D,de\u200b\n3,E,F,Elvish\n4,G,H,#N/A\n5,I,J,日本語",
+            "");
 
     assertThat(result.assertSuccess().parseJson().required("languages"))
         .hasToString("{\"Elvish\":1,\"de\":1,\"ja\":1,\"pt\":1}");
@@ -143,7 +167,8 @@ class CheckVotersTest {
     byte[] list = "id,name,address\n1,Ann Lee,Way 1\n2,Zoë Roy,Way 2\n".getBytes(ISO_8859_1);
 
     checkBytes(list, "").assertFailure(1, "line 3 is not UTF-8", "--encoding");
-    assertThat(listEnvelopes(checkBytes(list, " --encoding windows-1252"))).contains("Zoë Roy/Way 2");
+    assertThat(listEnvelopes(checkBytes(list, " --encoding windows-1252")))
+        .contains("Zoë Roy/Way 2");
   }
 
   @Test
@@ -154,22 +179,27 @@ class CheckVotersTest {
 
   @Test
   void selectsColumnsByNumber() throws IOException {
-    String options = " --no-header --column id=1 --column name=3 --column name=2 --column address=4";
+    String options =
+        " --no-header --column id=1 --column name=3 --column name=2 --column address=4";
     String list = "1\tLee\tAnn\tWay 1, Sion\tACT\n2\tRoy\tBob\tWay 2\tINA\n";
 
     checkList(list, "").assertFailure(1, "--no-header");
     checkList(list, options).assertFailure(1, "ACT: 1, INA: 1");
     checkList(list, options + " --column city=6").assertFailure(1, "columns 1 to 5");
-    checkList("id,surname,forename,address\n1,Lee,Ann,Way 1", options).assertFailure(1, "is a header");
-    assertThat(listEnvelopes(checkList(list, options + " --where 5=ACT"))).containsExactly("Ann Lee/Way 1, Sion");
+    checkList("id,surname,forename,address\n1,Lee,Ann,Way 1", options)
+        .assertFailure(1, "is a header");
+    assertThat(listEnvelopes(checkList(list, options + " --where 5=ACT")))
+        .containsExactly("Ann Lee/Way 1, Sion");
   }
 
   @Test
   void readsOrReportsEachRowWithUndoubledQuotes() throws IOException {
-    String list = "id,name,address\n'1','Ann 'Nan' Lee','Way 1'\n2,'Bob 'B' Roy',Way 2\n'3','Eve Kim','Way 3 'C''\n4,Max Fox,Way 4";
+    String list =
+        "id,name,address\n'1','Ann 'Nan' Lee','Way 1'\n2,'Bob 'B' Roy',Way 2\n'3','Eve Kim','Way 3 'C''\n4,Max Fox,Way 4";
     CommandResult result = checkList(list.replace('\'', '"'), " --expect-rejected 1");
 
-    assertThat(listEnvelopes(result)).containsExactly("Ann \"Nan\" Lee/Way 1", "Eve Kim/Way 3 \"C\"", "Max Fox/Way 4");
+    assertThat(listEnvelopes(result))
+        .containsExactly("Ann \"Nan\" Lee/Way 1", "Eve Kim/Way 3 \"C\"", "Max Fox/Way 4");
     assertThat(result.output()).contains("line 3: rejected");
   }
 
@@ -185,7 +215,11 @@ class CheckVotersTest {
   }
 
   private static List<String> listEnvelopes(CommandResult result) {
-    return result.assertSuccess().parseJson().required("sample_envelopes").valueStream()
+    return result
+        .assertSuccess()
+        .parseJson()
+        .required("sample_envelopes")
+        .valueStream()
         .map(lines -> lines.valueStream().map(JsonNode::asText).collect(Collectors.joining("/")))
         .toList();
   }

@@ -229,11 +229,20 @@ class CompatibilityTest {
         List.of(
             readCodes("registrar-0/mail-merge").getLast(),
             readCodes("registrar-1/mail-merge").getLast()));
-    fixture
-        .runCommand(
-            "vote --voter 11 --codes ./codes --answer bridge=no --receipt ./new.receipt"
-                + BOARD_OPTIONS)
-        .assertSuccess();
+    String findCommand = "receipt find --voter 11 --codes ./codes";
+    String oldFingerprint =
+        fixture
+            .runCommand(findCommand + BOARD_OPTIONS)
+            .assertSuccess()
+            .parseJson()
+            .path("fingerprint")
+            .asText();
+    CommandResult vote =
+        fixture
+            .runCommand(
+                "vote --voter 11 --codes ./codes --answer bridge=no --receipt ./new.receipt"
+                    + BOARD_OPTIONS)
+            .assertSuccess();
     for (String name : List.of("postponement", "early-close")) {
       fixture
           .runCommand(
@@ -248,6 +257,17 @@ class CompatibilityTest {
     assertTally(fixture.runCommand("audit" + BOARD_OPTIONS), 7);
     assertThat(checkReceipt("./voter/counted.receipt")).isEqualTo("counted");
     assertThat(checkReceipt("./new.receipt")).isEqualTo("counted");
+    assertThat(queryBoard(findCommand, "fingerprint"))
+        .isEqualTo(vote.getText("fingerprint"))
+        .isNotEqualTo(oldFingerprint);
+    assertThat(queryBoard(findCommand + " --receipt ./found.receipt", "status"))
+        .isEqualTo("counted");
+    Path foundFile = fixture.resolvePath("found.receipt");
+    Files.writeString(foundFile, Files.readString(foundFile).replace("\n", "\r\n"));
+    assertThat(checkReceipt("./found.receipt")).isEqualTo("counted");
+    fixture
+        .runCommand("receipt check ./absent.receipt" + BOARD_OPTIONS)
+        .assertFailure(1, "no such file");
   }
 
   @Test

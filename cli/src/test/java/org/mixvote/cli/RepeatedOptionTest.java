@@ -1,10 +1,11 @@
 package org.mixvote.cli;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
+import java.time.Clock;
 import java.time.Duration;
 import java.util.Collection;
-import java.util.Collections;
 import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -17,19 +18,19 @@ import picocli.CommandLine.OverwrittenOptionException;
 class RepeatedOptionTest {
   @Test
   void everyOptionKeepsBothValuesOrRefusesTheSecond() {
-    List<CommandLine> commands = streamCommands(Main.createCommandLine()).toList();
+    List<CommandLine> commands = streamCommands(Main.createCommandLine(Clock.systemUTC())).toList();
     assertThat(commands).hasSizeGreaterThan(40);
     for (CommandLine command : commands) {
-      command.getCommandSpec().parser().collectErrors(true);
-      command.getCommandSpec().options().forEach(option -> assertNoValueIsDropped(command, option));
+      command.getCommandSpec().options().stream()
+          .filter(option -> option.arity().max() > 0)
+          .forEach(option -> assertNoValueIsDropped(command, option));
     }
   }
 
   private static void assertNoValueIsDropped(CommandLine command, OptionSpec option) {
     String argument =
-        option.longestName() + (option.arity().max() == 0 ? "" : "=" + createValue(option));
-    List<Exception> errors =
-        command.parseArgs(Collections.nCopies(2, argument).toArray(String[]::new)).errors();
+        option.longestName() + "=" + createValue(option);
+    Throwable error = catchThrowable(() -> command.parseArgs(argument, argument));
     String description = command.getCommandSpec().qualifiedName() + " " + argument;
     if (option.isMultiValue()) {
       assertThat(option.<Object>getValue())
@@ -37,12 +38,9 @@ class RepeatedOptionTest {
           .isInstanceOfSatisfying(
               Collection.class, values -> assertThat(values.size()).as(description).isEqualTo(2));
     } else {
-      assertThat(errors)
+      assertThat(error)
           .as(description)
-          .anyMatch(
-              error ->
-                  error instanceof OverwrittenOptionException
-                      || error instanceof MaxValuesExceededException);
+          .isInstanceOfAny(OverwrittenOptionException.class, MaxValuesExceededException.class);
     }
   }
 

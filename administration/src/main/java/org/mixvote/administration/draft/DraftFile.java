@@ -47,6 +47,9 @@ public record DraftFile(
 
   public AssignmentKey decryptAssignmentKey(KeyFile registrarKey) {
     return assignmentKey.decryptKey(
-        election.nonce(), election.requireRegistrarIndex(registrarKey), registrarKey, /* foldsSpelling= */ election.formatVersion() > 1);
+        election.nonce(),
+        election.requireRegistrarIndex(registrarKey),
+        registrarKey,
+        /* foldsSpelling= */ election.formatVersion() > 1);
   }
 }

@@ -1,7 +1,5 @@
 package org.mixvote.administration.input;
 
-import java.util.regex.Pattern;
-import java.util.stream.IntStream;
 import java.io.BufferedReader;
 import java.io.FilterReader;
 import java.io.IOException;
@@ -11,6 +9,8 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.UnaryOperator;
+import java.util.regex.Pattern;
+import java.util.stream.IntStream;
 import org.apache.commons.csv.CSVException;
 import org.apache.commons.csv.CSVFormat;
 import org.apache.commons.csv.CSVParser;
@@ -39,11 +39,14 @@ public final class CsvReader {
     /** Describes why the cells of {@code row} cannot be matched to the columns. */
     public Optional<String> findSyntaxError(Row row, int minimumCellCount) {
       if (row.isMisquoted()) {
-        return Optional.of("has a quoted cell that is not closed properly; double each quote inside a cell");
+        return Optional.of(
+            "has a quoted cell that is not closed properly; double each quote inside a cell");
       }
       return row.cells().size() < minimumCellCount || countUsedCells(row.cells()) > names.size()
           ? Optional.of(
-              "has %s cells, but the %s has %s".formatted(row.cells().size(), isPresent() ? "header" : "first row", names.size()))
+              "has %s cells, but the %s has %s"
+                  .formatted(
+                      row.cells().size(), isPresent() ? "header" : "first row", names.size()))
           : Optional.empty();
     }
   }
@@ -53,7 +56,8 @@ public final class CsvReader {
    *
    * @param isMisquoted whether the line could not be split, and is the only cell
    */
-  public record Row(long firstLineNumber, long lastLineNumber, List<String> cells, boolean isMisquoted) {
+  public record Row(
+      long firstLineNumber, long lastLineNumber, List<String> cells, boolean isMisquoted) {
     /** Returns a cell without its padding. A cell beyond the row's end is empty. */
     public String getCell(int columnIndex) {
       return columnIndex < cells.size() ? CsvTable.stripPadding(cells.get(columnIndex)) : "";
@@ -94,7 +98,8 @@ public final class CsvReader {
           return new CsvReader(
               limiter,
               reader,
-              new Header(lineNumber, separator, names.subList(0, countUsedCells(names)), names.size()));
+              new Header(
+                  lineNumber, separator, names.subList(0, countUsedCells(names)), names.size()));
         }
         if (missingNames.size() < fewestMissingNames.size()) {
           fewestMissingNames = missingNames;
@@ -127,7 +132,8 @@ public final class CsvReader {
     for (char separator : SEPARATORS) {
       int cellCount = splitHeader(line, separator).size();
       if (cellCount > header.cellCount()) {
-        List<String> names = IntStream.rangeClosed(1, cellCount).mapToObj(Integer::toString).toList();
+        List<String> names =
+            IntStream.rangeClosed(1, cellCount).mapToObj(Integer::toString).toList();
         header = new Header(0, separator, names, cellCount);
       }
     }
@@ -152,7 +158,8 @@ public final class CsvReader {
     limiter.startRow(lineNumber);
     try (CSVParser parser = configureFormat(header.separator()).get().parse(lines)) {
       for (CSVRecord record : parser) {
-        consumer.accept(new Row(lineNumber, lines.getLineNumber(), Arrays.asList(record.values()), false));
+        consumer.accept(
+            new Row(lineNumber, lines.getLineNumber(), Arrays.asList(record.values()), false));
         lineNumber = lines.getLineNumber() + 1;
         limiter.startRow(lineNumber);
       }
@@ -173,7 +180,8 @@ public final class CsvReader {
   private Row splitMisquotedLine(String line, long lineNumber) {
     if (line.length() > 1 && line.startsWith("\"") && line.endsWith("\"")) {
       String[] cells =
-          line.substring(1, line.length() - 1).split(Pattern.quote("\"" + header.separator() + "\""), -1);
+          line.substring(1, line.length() - 1)
+              .split(Pattern.quote("\"" + header.separator() + "\""), -1);
       if (cells.length == header.cellCount()) {
         return new Row(lineNumber, lineNumber, List.of(cells), false);
       }

@@ -1,19 +1,19 @@
 package org.mixvote.administration.input;
 
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
-import java.io.InputStream;
-import java.io.BufferedInputStream;
-import java.io.LineNumberReader;
-import java.util.Map;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import java.io.BufferedInputStream;
 import java.io.BufferedReader;
 import java.io.IOException;
+import java.io.InputStream;
 import java.io.InputStreamReader;
+import java.io.LineNumberReader;
 import java.nio.charset.CharacterCodingException;
 import java.nio.charset.Charset;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Map;
 import org.apache.commons.io.ByteOrderMark;
 import org.apache.commons.io.input.BOMInputStream;
 import org.mixvote.common.MalformedDataException;
@@ -67,11 +67,13 @@ public final class TextFiles {
       BOMInputStream input =
           BOMInputStream.builder()
               .setInputStream(bytes)
-              .setByteOrderMarks(ByteOrderMark.UTF_8, ByteOrderMark.UTF_16LE, ByteOrderMark.UTF_16BE)
+              .setByteOrderMarks(
+                  ByteOrderMark.UTF_8, ByteOrderMark.UTF_16LE, ByteOrderMark.UTF_16BE)
               .get();
       Charset charset = input.hasBOM() ? Charset.forName(input.getBOMCharsetName()) : encoding;
       try {
-        return parser.parseText(new BufferedReader(new InputStreamReader(input, charset.newDecoder())));
+        return parser.parseText(
+            new BufferedReader(new InputStreamReader(input, charset.newDecoder())));
       } catch (CharacterCodingException exception) {
         throw new MalformedDataException(
             "%sis not %s text; save it as UTF-8 (from a spreadsheet, as \"CSV UTF-8\")%s"
@@ -90,7 +92,8 @@ public final class TextFiles {
     FILE_TYPES.forEach(
         (signature, type) -> {
           if (start.startsWith(signature)) {
-            throw new MalformedDataException("is " + type + ", expected plain text; export a table as CSV");
+            throw new MalformedDataException(
+                "is " + type + ", expected plain text; export a table as CSV");
           }
         });
   }
@@ -100,7 +103,8 @@ public final class TextFiles {
     if (!Files.isRegularFile(file)) {
       return "";
     }
-    try (LineNumberReader reader = new LineNumberReader(new InputStreamReader(Files.newInputStream(file), charset))) {
+    try (LineNumberReader reader =
+        new LineNumberReader(new InputStreamReader(Files.newInputStream(file), charset))) {
       int character = reader.read();
       while (character >= 0 && character != '\ufffd') {
         character = reader.read();

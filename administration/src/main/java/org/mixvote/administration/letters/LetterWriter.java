@@ -1,7 +1,5 @@
 package org.mixvote.administration.letters;
 
-import java.util.regex.Pattern;
-import org.mixvote.administration.voters.ValueCounts;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.io.IOException;
@@ -14,12 +12,14 @@ import java.util.OptionalLong;
 import java.util.TreeMap;
 import java.util.function.Function;
 import java.util.function.IntConsumer;
+import java.util.regex.Pattern;
 import org.mixvote.administration.output.Language;
 import org.mixvote.administration.output.PrivateFiles;
 import org.mixvote.administration.proposal.ReissueProposal;
 import org.mixvote.administration.registrar.RegistrarDirectory;
 import org.mixvote.administration.voters.BatchPipeline;
 import org.mixvote.administration.voters.NumberedVoter;
+import org.mixvote.administration.voters.ValueCounts;
 import org.mixvote.administration.voters.Voter;
 import org.mixvote.common.DurableFiles;
 import org.mixvote.crypto.credential.VoterCode;
@@ -43,7 +43,12 @@ public final class LetterWriter {
    * @param firstVoterByScript letters to proofread: a missing font prints empty boxes
    * @param fallbackCounts by the voter's language, the letters in {@code fallbackLanguage} instead
    */
-  public record Summary(int letterCount, int fileCount, Map<String, Integer> firstVoterByScript, Language fallbackLanguage, Map<String, Long> fallbackCounts) {}
+  public record Summary(
+      int letterCount,
+      int fileCount,
+      Map<String, Integer> firstVoterByScript,
+      Language fallbackLanguage,
+      Map<String, Long> fallbackCounts) {}
 
   private final RegistrarDirectory source;
   private final Mailing mailing;
@@ -99,7 +104,12 @@ public final class LetterWriter {
                 }
               });
     }
-    return new Summary(range.size(), Math.ceilDiv(range.size(), batchSize), firstVoterByScript, mailing.defaultLanguage(), fallbacks.toMap());
+    return new Summary(
+        range.size(),
+        Math.ceilDiv(range.size(), batchSize),
+        firstVoterByScript,
+        mailing.defaultLanguage(),
+        fallbacks.toMap());
   }
 
   /** Returns whether {@code voter} has a language in which no letter can be printed. */
@@ -161,8 +171,19 @@ public final class LetterWriter {
     String codeText = code.exposeText();
     // The page fills its fields in order, so each earlier registrar has an empty parameter.
     String link =
-        linkPrefix + languageParameter + "&voter=" + entry.rollIndex() + "&code=".repeat(mailing.getCodeNumber()) + codeText;
-    return new Letter(entry.rollIndex(), entry.voter(), selectLanguage(entry.voter()), codeText, link, reissueLogIndex);
+        linkPrefix
+            + languageParameter
+            + "&voter="
+            + entry.rollIndex()
+            + "&code=".repeat(mailing.getCodeNumber())
+            + codeText;
+    return new Letter(
+        entry.rollIndex(),
+        entry.voter(),
+        selectLanguage(entry.voter()),
+        codeText,
+        link,
+        reissueLogIndex);
   }
 
   private void writeFile(

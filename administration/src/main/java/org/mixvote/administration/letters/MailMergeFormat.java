@@ -1,12 +1,12 @@
 package org.mixvote.administration.letters;
 
-import org.mixvote.common.Hash;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.mixvote.administration.output.SpreadsheetCsv;
 import org.mixvote.administration.voters.Voter;
+import org.mixvote.common.Hash;
 
 /** One CSV row for each letter, for a print shop's own template. It omits the register's ids. */
 public final class MailMergeFormat extends LetterFormat {
@@ -49,7 +49,9 @@ public final class MailMergeFormat extends LetterFormat {
                 codeNumber,
                 letter.code(),
                 letter.link(),
-                letter.voter().language().isEmpty() ? letter.language().getTag() : letter.voter().language(),
+                letter.voter().language().isEmpty()
+                    ? letter.language().getTag()
+                    : letter.voter().language(),
                 letter.voter().name()));
     List<String> addressLines = letter.voter().addressLines();
     cells.addAll(addressLines);

@@ -1,13 +1,13 @@
 package org.mixvote.administration.letters;
 
-import java.util.Optional;
-import org.mixvote.common.Hash;
 import java.net.URI;
 import java.time.Instant;
 import java.time.OffsetDateTime;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import org.mixvote.administration.output.Language;
+import org.mixvote.common.Hash;
 import org.mixvote.common.MalformedDataException;
 import org.mixvote.election.entry.ElectionEntry;
 import org.mixvote.election.entry.RescheduleEntry;
@@ -52,11 +52,18 @@ public record Mailing(
   }
 
   public Mailing(Manifest manifest, int registrarIndex, URI pageUrl, Language defaultLanguage) {
-    this(manifest, registrarIndex, pageUrl, defaultLanguage, manifest.getClosingTime(), Optional.empty());
+    this(
+        manifest,
+        registrarIndex,
+        pageUrl,
+        defaultLanguage,
+        manifest.getClosingTime(),
+        Optional.empty());
   }
 
   public Mailing withPageHash(Hash hash) {
-    return new Mailing(manifest, registrarIndex, pageUrl, defaultLanguage, closingTime, Optional.of(hash));
+    return new Mailing(
+        manifest, registrarIndex, pageUrl, defaultLanguage, closingTime, Optional.of(hash));
   }
 
   /** Returns a mailing that states the closing time of the logged {@code entry}. */
@@ -70,7 +77,8 @@ public record Mailing(
         registrarIndex,
         pageUrl,
         defaultLanguage,
-        newClosingTime.atOffset(closingTime.getOffset()), pageHash);
+        newClosingTime.atOffset(closingTime.getOffset()),
+        pageHash);
   }
 
   /** Returns the number of the page's field for this registrar's code. */

@@ -1,16 +1,15 @@
 package org.mixvote.administration.letters;
 
-import java.util.Locale;
 import static java.util.Objects.requireNonNull;
 import static org.mixvote.administration.output.PrintableHtml.escapeText;
 
 import java.io.IOException;
 import java.util.EnumMap;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
-import java.util.stream.Stream;
 import org.mixvote.administration.output.Language;
 import org.mixvote.administration.output.PrintableHtml;
 import org.mixvote.administration.voters.Voter;
@@ -117,9 +116,11 @@ public final class PrintFormat extends LetterFormat {
 
   /** Shrinks a long title so that it covers a constant area. */
   private static String formatTitle(String title) {
-    int width = title.codePoints().map(codePoint -> codePoint < FIRST_WIDE_CODE_POINT ? 1 : 2).sum();
+    int width =
+        title.codePoints().map(codePoint -> codePoint < FIRST_WIDE_CODE_POINT ? 1 : 2).sum();
     double scale = Math.min(1, Math.sqrt((double) FULL_SIZE_TITLE_LENGTH / width));
-    return String.format(Locale.ROOT, "<h1 style=\"--scale: %.2f\">%s</h1>", scale, escapeText(title));
+    return String.format(
+        Locale.ROOT, "<h1 style=\"--scale: %.2f\">%s</h1>", scale, escapeText(title));
   }
 
   private String formatCodeSection(Language language) {
@@ -171,7 +172,15 @@ public final class PrintFormat extends LetterFormat {
             formatMessage(language, "letter.loss", getSenderName()),
             formatMessage(language, "electionId"),
             PrintableHtml.formatHash(manifest.getElectionId()),
-            mailing.pageHash().map(hash -> "<br>%s<br><code>%s</code>".formatted(formatMessage(language, "letter.pageHash"), PrintableHtml.formatHash(hash))).orElse(""));
+            mailing
+                .pageHash()
+                .map(
+                    hash ->
+                        "<br>%s<br><code>%s</code>"
+                            .formatted(
+                                formatMessage(language, "letter.pageHash"),
+                                PrintableHtml.formatHash(hash)))
+                .orElse(""));
   }
 
   private String getSenderName() {

@@ -1,8 +1,8 @@
 package org.mixvote.administration.output;
 
-import java.util.regex.Pattern;
 import java.util.List;
 import java.util.StringJoiner;
+import java.util.regex.Pattern;
 
 /** Formats CSV whose text a spreadsheet neither evaluates nor converts to a number or a date. */
 public enum SpreadsheetCsv {
@@ -26,7 +26,7 @@ public enum SpreadsheetCsv {
             |(?:jan(?:uary?|vier)?|jänner|feb(?:ruary?)?|f[eé]v(?:r|rier)?|mar(?:ch|s)?|märz?|mrz
               |a[pv]r(?:il)?|ma[iy]|jun[ei]?|juin|jul[iy]?|juil(?:let)?|aug(?:ust)?|ao[uû]t
               |sep(?:t|tember|tembre)?|o[ck]t(?:ober|obre)?|nov(?:ember|embre)?|d[eé][cz](?:ember|embre)?
-              |[ap]?m|[aehptz]|chf|s?fr|eur|usd|gbp|kr|zł)(?!\\p{L}))++
+              |[ap]?m|(?<=.)[aehptz]|chf|s?fr|eur|usd|gbp|kr|zł)(?!\\p{L}))++
           |\\s*+(?:true|false|wahr|falsch|vrai|faux|vero|falso|verdadero|\\#[\\w/]++[!?]?)\\s*+
           """,
           Pattern.COMMENTS | Pattern.CASE_INSENSITIVE | Pattern.UNICODE_CASE);
@@ -46,7 +46,10 @@ public enum SpreadsheetCsv {
   public String formatRow(List<?> cells) {
     StringJoiner line = new StringJoiner(String.valueOf(separator), "", "\r\n");
     for (Object cell : cells) {
-      line.add(cell instanceof Number || cell instanceof Boolean ? cell.toString() : quoteText(cell.toString()));
+      line.add(
+          cell instanceof Number || cell instanceof Boolean
+              ? cell.toString()
+              : quoteText(cell.toString()));
     }
     return line.toString();
   }

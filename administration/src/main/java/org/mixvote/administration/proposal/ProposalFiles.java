@@ -5,6 +5,7 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
 import org.mixvote.administration.input.Contributions;
+import org.mixvote.administration.input.ReceiptFiles;
 import org.mixvote.common.ByteReader;
 import org.mixvote.common.ByteWriter;
 import org.mixvote.common.DurableFiles;
@@ -69,7 +70,7 @@ public final class ProposalFiles {
   /** Reads a receipt, and verifies it against the replicas' keys. */
   public static Receipt readReceipt(Path file, Manifest manifest) throws IOException {
     Receipt receipt =
-        DocumentFiles.readDocument(
+        ReceiptFiles.readReceipt(
             file,
             "a receipt from 'reissue submit' or 'postpone submit'",
             bytes -> Receipt.parseText(manifest.getLogIdentity(), bytes));

@@ -12,9 +12,11 @@ import java.util.stream.IntStream;
 final class AddressLayout {
   private static final Set<String> NUMBER_BEFORE_STREET =
       Set.of("AU", "CA", "FR", "GB", "IE", "IN", "LU", "MC", "NZ", "SG", "US", "ZA");
-  private static final Set<String> CODE_AFTER_CITY = Set.of("AU", "CA", "IN", "JP", "NZ", "SG", "US");
+  private static final Set<String> CODE_AFTER_CITY =
+      Set.of("AU", "CA", "IN", "JP", "NZ", "SG", "US");
   private static final Set<String> CODE_BELOW_CITY = Set.of("BR", "GB", "IE", "ZA");
-  private static final Set<String> FIVE_DIGIT_CODES = Set.of("DE", "ES", "FI", "FR", "IT", "MX", "US");
+  private static final Set<String> FIVE_DIGIT_CODES =
+      Set.of("DE", "ES", "FI", "FR", "IT", "MX", "US");
   private static final Pattern SHORTENED_CODE = Pattern.compile("\\d{4}( ?\\d{4})?");
   private static final Pattern EXTENDED_ZIP_CODE = Pattern.compile("^(\\d{5}) ?(\\d{4})$");
   private static final int MAXIMUM_JOINED_LINE_COUNT = 16;
@@ -34,7 +36,8 @@ final class AddressLayout {
       AddressParts parts, String defaultCountry, Consumer<String> warningListener) {
     String country = parts.readPart(VoterField.COUNTRY);
     AddressLayout layout =
-        new AddressLayout(parts, country.isEmpty() ? defaultCountry : IsoCodes.findCountry(country).orElse(""));
+        new AddressLayout(
+            parts, country.isEmpty() ? defaultCountry : IsoCodes.findCountry(country).orElse(""));
     layout.removeLine(country);
     layout.addStreet();
     layout.addLocality(warningListener);
@@ -56,7 +59,9 @@ final class AddressLayout {
       removeLine(number);
       replaceOrAddLine(
           street,
-          NUMBER_BEFORE_STREET.contains(countryCode) ? fullNumber + " " + street : street + " " + fullNumber);
+          NUMBER_BEFORE_STREET.contains(countryCode)
+              ? fullNumber + " " + street
+              : street + " " + fullNumber);
     }
   }
 
@@ -78,7 +83,9 @@ final class AddressLayout {
     } else {
       replaceOrAddLine(
           city,
-          CODE_AFTER_CITY.contains(countryCode) ? String.join(" ", city, state, code) : String.join(" ", code, city, state));
+          CODE_AFTER_CITY.contains(countryCode)
+              ? String.join(" ", city, state, code)
+              : String.join(" ", code, city, state));
     }
   }
 
@@ -94,7 +101,8 @@ final class AddressLayout {
   }
 
   private boolean hasLineWith(String firstPart, String secondPart) {
-    return lines.stream().anyMatch(line -> containsWords(line, firstPart) && containsWords(line, secondPart));
+    return lines.stream()
+        .anyMatch(line -> containsWords(line, firstPart) && containsWords(line, secondPart));
   }
 
   private static boolean containsWords(String line, String part) {
@@ -109,7 +117,9 @@ final class AddressLayout {
 
   private void replaceOrAddLine(String text, String replacement) {
     int index =
-        text.isEmpty() ? -1 : lines.stream().map(Spelling::foldKey).toList().lastIndexOf(Spelling.foldKey(text));
+        text.isEmpty()
+            ? -1
+            : lines.stream().map(Spelling::foldKey).toList().lastIndexOf(Spelling.foldKey(text));
     if (index >= 0) {
       lines.remove(index);
     }
@@ -121,11 +131,14 @@ final class AddressLayout {
   /** Fits an envelope's window by joining the shortest adjacent lines, except the last three. */
   private static List<String> joinExcessLines(List<String> allLines) {
     List<String> lines = new ArrayList<>(allLines);
-    while (lines.size() > Voter.MAXIMUM_ADDRESS_LINE_COUNT && lines.size() <= MAXIMUM_JOINED_LINE_COUNT) {
+    while (lines.size() > Voter.MAXIMUM_ADDRESS_LINE_COUNT
+        && lines.size() <= MAXIMUM_JOINED_LINE_COUNT) {
       int index =
           IntStream.range(0, lines.size() - 4)
               .boxed()
-              .min(Comparator.comparingInt(first -> lines.get(first).length() + lines.get(first + 1).length()))
+              .min(
+                  Comparator.comparingInt(
+                      first -> lines.get(first).length() + lines.get(first + 1).length()))
               .orElseThrow();
       String nextLine = lines.remove(index + 1);
       lines.set(index, lines.get(index) + ", " + nextLine);

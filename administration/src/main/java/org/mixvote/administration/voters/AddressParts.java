@@ -1,11 +1,11 @@
 package org.mixvote.administration.voters;
 
-import java.util.Map;
-import java.util.EnumMap;
-import org.mixvote.common.MalformedDataException;
 import java.util.ArrayList;
+import java.util.EnumMap;
 import java.util.List;
+import java.util.Map;
 import org.mixvote.administration.input.CsvReader;
+import org.mixvote.common.MalformedDataException;
 
 /** The residential or the mailing address in one row, with each placeholder removed. */
 final class AddressParts {
@@ -21,7 +21,10 @@ final class AddressParts {
     this.row = row;
     this.isMailing = isMailing;
     VoterField.ADDRESS_LINES.forEach(field -> lines.addAll(readValues(field)));
-    street = String.join(columns.getIndexes(getName(VoterField.STREET)).size() > 1 ? " " : "\n", readValues(VoterField.STREET));
+    street =
+        String.join(
+            columns.getIndexes(getName(VoterField.STREET)).size() > 1 ? " " : "\n",
+            readValues(VoterField.STREET));
   }
 
   /** Returns the mailing address if {@code row} has one, and the residential address otherwise. */
@@ -49,7 +52,8 @@ final class AddressParts {
       for (VoterField emptyField : List.of(field, alternative)) {
         if (placeholders.containsKey(emptyField)) {
           throw new MalformedDataException(
-              "%s \"%s\" is a placeholder".formatted(getName(emptyField), placeholders.get(emptyField)));
+              "%s \"%s\" is a placeholder"
+                  .formatted(getName(emptyField), placeholders.get(emptyField)));
         }
       }
     }
@@ -68,7 +72,8 @@ final class AddressParts {
     boolean isLabel = field == VoterField.HOUSE_NUMBER || field == VoterField.POSTAL_CODE;
     List<String> values = new ArrayList<>();
     for (String cell : columns.readCells(row, name)) {
-      for (String line : VoterCells.splitAddress(isLabel ? VoterCells.parseLabel(name, cell) : cell)) {
+      for (String line :
+          VoterCells.splitAddress(isLabel ? VoterCells.parseLabel(name, cell) : cell)) {
         if (Placeholders.isPlaceholder(field, line)) {
           placeholders.put(field, line);
         } else {

@@ -17,20 +17,24 @@ import org.mixvote.math.Scalar;
 public final class AssignmentKey {
   /** The key as ElGamal ciphertexts with shared randomness, one for each registrar. */
   public record Encrypted(Point ephemeralKey, List<Point> ciphertexts) {
-    public AssignmentKey decryptKey(Hash nonce, int registrarIndex, KeyFile key, boolean foldsSpelling) {
+    public AssignmentKey decryptKey(
+        Hash nonce, int registrarIndex, KeyFile key, boolean foldsSpelling) {
       Point point =
           ciphertexts.get(registrarIndex).subtract(ephemeralKey.multiply(key.getDecryptionKey()));
       return new AssignmentKey(
           ByteWriter.withLabel("mixvote/v1/assignment-key")
               .writeHash(nonce)
               .writeBytes(point.toBytes())
-              .toHash(), foldsSpelling);
+              .toHash(),
+          foldsSpelling);
     }
   }
 
   private final Hash secret;
 
-  /** False for drafts of version 1, whose stored codes derive from stricter forms of id and name. */
+  /**
+   * False for drafts of version 1, whose stored codes derive from stricter forms of id and name.
+   */
   private final boolean foldsSpelling;
 
   private AssignmentKey(Hash secret, boolean foldsSpelling) {
@@ -58,7 +62,10 @@ public final class AssignmentKey {
   /** Returns the value by which voters are numbered. */
   Hash computeOrder(Voter voter) {
     ByteWriter writer = startHash("mixvote/v1/voter-order");
-    return (foldsSpelling ? writeIdAndName(writer, voter) : writer.writeString(Voter.normalizeId(voter.id()))).toHash();
+    return (foldsSpelling
+            ? writeIdAndName(writer, voter)
+            : writer.writeString(Voter.normalizeId(voter.id())))
+        .toHash();
   }
 
   /** Returns the value on which the registrars must agree for each roll index. */

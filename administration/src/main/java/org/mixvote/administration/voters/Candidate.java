@@ -1,7 +1,6 @@
 package org.mixvote.administration.voters;
 
 import java.util.Arrays;
-import java.util.Locale;
 import org.mixvote.common.ByteReader;
 import org.mixvote.common.ByteWriter;
 import org.mixvote.common.Hash;

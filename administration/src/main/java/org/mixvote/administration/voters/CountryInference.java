@@ -44,20 +44,25 @@ final class CountryInference {
     if (matchesMajority(postalCodes, "[A-Z]\\d[A-Z] ?\\d[A-Z]\\d")) {
       return Optional.of("CA");
     }
-    if (matchesMajority(postalCodes, "\\d{4}") && matchesMajority(states, "ACT|NSW|NT|QLD|SA|TAS|VIC|WA")) {
+    if (matchesMajority(postalCodes, "\\d{4}")
+        && matchesMajority(states, "ACT|NSW|NT|QLD|SA|TAS|VIC|WA")) {
       return Optional.of("AU");
     }
     boolean hasFiveDigits = matchesMajority(postalCodes, "\\d{5}([- ]?\\d{4})?");
     if (hasFiveDigits
         && (postalCodeHeader.equals("codepostal")
-            || matchesMajority(streets, "(\\d.* )?(rue|avenue|chemin|impasse|allée|route) \\D.*"))) {
+            || matchesMajority(
+                streets, "(\\d.* )?(rue|avenue|chemin|impasse|allée|route) \\D.*"))) {
       return Optional.of("FR");
     }
-    boolean hasStateAndZip = postalCodeHeader.contains("zip") && matchesMajority(states, "[A-Z]{2}");
+    boolean hasStateAndZip =
+        postalCodeHeader.contains("zip") && matchesMajority(states, "[A-Z]{2}");
     boolean isAmerican =
         hasStateAndZip
             ? !matchesMajority(streets, "\\D+\\d+[A-Z]?")
-            : hasFiveDigits && matchesMajority(streets, "\\d+ .*|.* (St|Street|Rd|Road|Ave|Avenue|Dr|Drive|Ct|Ln|Blvd)\\.?");
+            : hasFiveDigits
+                && matchesMajority(
+                    streets, "\\d+ .*|.* (St|Street|Rd|Road|Ave|Avenue|Dr|Drive|Ct|Ln|Blvd)\\.?");
     return isAmerican ? Optional.of("US") : Optional.empty();
   }
 

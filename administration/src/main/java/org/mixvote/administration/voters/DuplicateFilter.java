@@ -1,13 +1,13 @@
 package org.mixvote.administration.voters;
 
-import java.util.Map;
-import java.util.stream.Collectors;
 import java.io.Closeable;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
+import java.util.stream.Collectors;
 import org.apache.commons.io.function.IOConsumer;
 import org.jspecify.annotations.Nullable;
 import org.mixvote.common.ByteReader;
@@ -93,24 +93,32 @@ final class DuplicateFilter implements Closeable {
       for (List<ComparedRow> equalRows : rowsByPerson.values()) {
         resolvePerson(
             equalRows,
-            rows.stream().filter(other -> equalRows.stream().anyMatch(other::conflictsWith)).findFirst());
+            rows.stream()
+                .filter(other -> equalRows.stream().anyMatch(other::conflictsWith))
+                .findFirst());
       }
     }
     group.clear();
   }
 
-  private void resolvePerson(List<ComparedRow> equalRows, Optional<ComparedRow> conflict) throws IOException {
+  private void resolvePerson(List<ComparedRow> equalRows, Optional<ComparedRow> conflict)
+      throws IOException {
     Candidate first = equalRows.getFirst().candidate();
     String cause =
         conflict
-            .map(other -> "is also on line %s, with another name or address".formatted(other.candidate().getLineNumber()))
-            .orElse("is a duplicate of line %s, which is accepted".formatted(first.getLineNumber()));
+            .map(
+                other ->
+                    "is also on line %s, with another name or address"
+                        .formatted(other.candidate().getLineNumber()))
+            .orElse(
+                "is a duplicate of line %s, which is accepted".formatted(first.getLineNumber()));
     if (conflict.isEmpty()) {
       acceptCandidate(first);
     }
     for (ComparedRow row : equalRows.subList(conflict.isEmpty() ? 1 : 0, equalRows.size())) {
       report.rejectRow(
-          row.candidate().getLineNumber(), "id \"%s\" %s".formatted(row.candidate().decodeVoter().id(), cause));
+          row.candidate().getLineNumber(),
+          "id \"%s\" %s".formatted(row.candidate().decodeVoter().id(), cause));
     }
   }
 

@@ -10,7 +10,8 @@ import org.mixvote.common.MalformedDataException;
 /** A field of a voter list. Each part of an address exists for the residence and for mail. */
 public record FieldName(VoterField field, boolean isMailing) {
   private static final Pattern ADDRESS_PREFIX =
-      Pattern.compile("residential|residence|res|home|(?<mailing>mailing|mail|correspondence|zustell)");
+      Pattern.compile(
+          "residential|residence|res|home|(?<mailing>mailing|mail|correspondence|zustell)");
 
   /** Parses a name such as {@code city} or {@code mailing_city}. */
   public static FieldName parse(String text) {
@@ -48,6 +49,8 @@ public record FieldName(VoterField field, boolean isMailing) {
   }
 
   private static Optional<VoterField> findField(String foldedHeader) {
-    return Stream.of(VoterField.values()).filter(field -> field.matchesHeader(foldedHeader)).findFirst();
+    return Stream.of(VoterField.values())
+        .filter(field -> field.matchesHeader(foldedHeader))
+        .findFirst();
   }
 }

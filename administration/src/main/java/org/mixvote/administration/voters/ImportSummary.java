@@ -48,7 +48,8 @@ public record ImportSummary(
                     emptyCount,
                     warningCount));
     excludedValues.forEach(
-        (name, counts) -> text.append("Excluded by %s: %s\n".formatted(name, ValueCounts.formatCounts(counts))));
+        (name, counts) ->
+            text.append("Excluded by %s: %s\n".formatted(name, ValueCounts.formatCounts(counts))));
     if (!ignoredColumns.isEmpty()) {
       text.append("Ignored columns: %s\n".formatted(String.join(", ", ignoredColumns)));
     }
@@ -59,7 +60,8 @@ public record ImportSummary(
       text.append(
           "Sample envelopes, in the order of %s unless a row names its country (--country changes it):\n"
               .formatted(country == null ? "continental Europe" : country));
-      sampleEnvelopes.forEach(lines -> text.append(String.join("\n", lines).indent(4)).append('\n'));
+      sampleEnvelopes.forEach(
+          lines -> text.append(String.join("\n", lines).indent(4)).append('\n'));
     }
     firstFindings.forEach(finding -> text.append("  ").append(finding).append('\n'));
     if (!firstFindings.isEmpty()) {

@@ -27,14 +27,18 @@ public final class IsoCodes {
 
   private static Map<String, String> mapLanguages() {
     Map<String, String> codes =
-        new HashMap<>(Map.of("d", "de", "e", "en", "f", "fr", "i", "it", "r", "rm", "ger", "de", "fre", "fr"));
+        new HashMap<>(
+            Map.of(
+                "d", "de", "e", "en", "f", "fr", "i", "it", "r", "rm", "ger", "de", "fre", "fr"));
     for (String code : Locale.getISOLanguages()) {
       Locale language = Locale.of(code);
       codes.put(code, language.getLanguage());
       codes.put(language.getISO3Language(), language.getLanguage());
-      codes.putIfAbsent(Spelling.foldKey(language.getDisplayLanguage(language)), language.getLanguage());
+      codes.putIfAbsent(
+          Spelling.foldKey(language.getDisplayLanguage(language)), language.getLanguage());
       for (Locale locale : DISPLAY_LOCALES) {
-        codes.putIfAbsent(Spelling.foldKey(language.getDisplayLanguage(locale)), language.getLanguage());
+        codes.putIfAbsent(
+            Spelling.foldKey(language.getDisplayLanguage(locale)), language.getLanguage());
       }
     }
     return codes;
@@ -43,7 +47,14 @@ public final class IsoCodes {
   private static Map<String, String> mapCountries() {
     Map<String, String> codes = new HashMap<>(Map.of("unitedstatesofamerica", "US"));
     for (String name :
-        List.of("uk", "greatbritain", "grossbritannien", "england", "scotland", "wales", "northernireland")) {
+        List.of(
+            "uk",
+            "greatbritain",
+            "grossbritannien",
+            "england",
+            "scotland",
+            "wales",
+            "northernireland")) {
       codes.put(name, "GB");
     }
     for (String code : Locale.getISOCountries()) {

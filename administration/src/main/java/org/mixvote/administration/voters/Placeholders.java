@@ -19,7 +19,8 @@ final class Placeholders {
   private static final Set<String> NULL_MARKERS = Set.of("\\N", "N/A", "n/a");
 
   /** Towns in Italy and Thailand, and the code of Namibia and of the province of Naples. */
-  private static final Set<String> PLACE_NAMES = Set.of("city NONE", "city NAN", "country NA", "state NA");
+  private static final Set<String> PLACE_NAMES =
+      Set.of("city NONE", "city NAN", "country NA", "state NA");
 
   /** Also real given names and surnames. */
   private static final Set<String> NAME_WORDS = Set.of("NA", "NAN", "NIL", "A");
@@ -40,7 +41,8 @@ final class Placeholders {
     return NULL_MARKERS.contains(text)
         || text.equals("-")
         || (!isSurname && text.equalsIgnoreCase("NULL"))
-        || (isOptional && (text.equalsIgnoreCase("NONE") || text.equals("NMN") || text.equals("NaN")));
+        || (isOptional
+            && (text.equalsIgnoreCase("NONE") || text.equals("NMN") || text.equals("NaN")));
   }
 
   /** Tests a whole name. */

@@ -52,16 +52,21 @@ final class RowSelector {
             (name, values) ->
                 filters
                     .computeIfAbsent(
-                        columns.getIndex(name), _ -> new Filter(new HashSet<>(), new ValueCounts(MAXIMUM_VALUE_COUNT)))
+                        columns.getIndex(name),
+                        _ -> new Filter(new HashSet<>(), new ValueCounts(MAXIMUM_VALUE_COUNT)))
                     .acceptedValues()
                     .addAll(values.stream().map(CsvTable::normalizeValue).toList()));
     Set<Integer> usedIndexes = new HashSet<>(columns.collectUsedIndexes());
     usedIndexes.addAll(filters.keySet());
     minimumCellCount = Collections.max(usedIndexes) + 1;
     unusedIndexes =
-        IntStream.range(0, header.names().size()).filter(index -> !usedIndexes.contains(index)).boxed().toList();
+        IntStream.range(0, header.names().size())
+            .filter(index -> !usedIndexes.contains(index))
+            .boxed()
+            .toList();
     // A column "State" may hold a status instead of a part of the address.
-    for (List<Integer> indexes : List.of(unusedIndexes, columns.getIndexes(FieldName.of(VoterField.STATE)))) {
+    for (List<Integer> indexes :
+        List.of(unusedIndexes, columns.getIndexes(FieldName.of(VoterField.STATE)))) {
       indexes.forEach(index -> observedValues.put(index, new ValueCounts(MAXIMUM_VALUE_COUNT)));
     }
     observedValues.keySet().removeAll(filters.keySet());
@@ -103,10 +108,15 @@ final class RowSelector {
         (index, counts) -> {
           String name = header.names().get(index);
           String value = ineligibleValues.get(index);
-          if (value != null || (counts.toMap().size() > 1 && STATUS_HEADER.matcher(Spelling.foldKey(name)).find())) {
+          if (value != null
+              || (counts.toMap().size() > 1
+                  && STATUS_HEADER.matcher(Spelling.foldKey(name)).find())) {
             causes.add(
                 "the column \"%s\" looks like a status%s (%s)"
-                    .formatted(name, value == null ? "" : ", such as \"%.40s\"".formatted(value), ValueCounts.formatCounts(counts.toMap())));
+                    .formatted(
+                        name,
+                        value == null ? "" : ", such as \"%.40s\"".formatted(value),
+                        ValueCounts.formatCounts(counts.toMap())));
           }
         });
     if (!causes.isEmpty()) {
@@ -123,7 +133,8 @@ final class RowSelector {
   /** Returns, by header, the number of rows that each value excluded. */
   Map<String, Map<String, Long>> countExcludedValues() {
     Map<String, Map<String, Long>> counts = new TreeMap<>();
-    filters.forEach((index, filter) -> counts.put(header.names().get(index), filter.excludedValues().toMap()));
+    filters.forEach(
+        (index, filter) -> counts.put(header.names().get(index), filter.excludedValues().toMap()));
     counts.values().removeIf(Map::isEmpty);
     return counts;
   }

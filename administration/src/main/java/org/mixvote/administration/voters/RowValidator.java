@@ -1,10 +1,10 @@
 package org.mixvote.administration.voters;
 
-import java.util.Optional;
-import org.jspecify.annotations.Nullable;
 import java.io.IOException;
 import java.util.List;
+import java.util.Optional;
 import org.apache.commons.io.function.IORunnable;
+import org.jspecify.annotations.Nullable;
 import org.mixvote.administration.input.CsvReader;
 import org.mixvote.common.MalformedDataException;
 import org.mixvote.election.json.Constraints;
@@ -31,7 +31,12 @@ final class RowValidator {
   private long emptyCount;
 
   RowValidator(
-      VoterColumns columns, RowSelector selector, Optional<String> country, AssignmentKey key, ImportReport report, ExternalSorter candidates) {
+      VoterColumns columns,
+      RowSelector selector,
+      Optional<String> country,
+      AssignmentKey key,
+      ImportReport report,
+      ExternalSorter candidates) {
     this.columns = columns;
     this.selector = selector;
     this.country = country;

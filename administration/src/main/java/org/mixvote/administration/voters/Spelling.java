@@ -23,7 +23,15 @@ final class Spelling {
             .toLowerCase(Locale.ROOT)
             .toUpperCase(Locale.ROOT);
     // NFKD does not decompose these strokes and ligatures.
-    String baseLetters = ACCENT.matcher(upperCase).replaceAll("").replace('Ł', 'L').replace('Ø', 'O').replace('Đ', 'D').replace("Æ", "AE").replace("Œ", "OE");
+    String baseLetters =
+        ACCENT
+            .matcher(upperCase)
+            .replaceAll("")
+            .replace('Ł', 'L')
+            .replace('Ø', 'O')
+            .replace('Đ', 'D')
+            .replace("Æ", "AE")
+            .replace("Œ", "OE");
     return SEPARATORS.matcher(baseLetters).replaceAll(" ").strip();
   }
 

@@ -30,7 +30,11 @@ public final class ValueCounts {
 
   public static String formatCounts(Map<String, Long> counts) {
     return counts.entrySet().stream()
-        .map(entry -> "%.40s: %s".formatted(entry.getKey().isEmpty() ? "(empty)" : entry.getKey(), entry.getValue()))
+        .map(
+            entry ->
+                "%.40s: %s"
+                    .formatted(
+                        entry.getKey().isEmpty() ? "(empty)" : entry.getKey(), entry.getValue()))
         .collect(Collectors.joining(", "));
   }
 }

@@ -1,9 +1,9 @@
 package org.mixvote.administration.voters;
 
-import java.util.stream.Stream;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Locale;
+import java.util.stream.Stream;
 import org.mixvote.common.ByteReader;
 import org.mixvote.common.ByteWriter;
 
@@ -59,7 +59,8 @@ public record Voter(String id, String name, List<String> addressLines, String la
 
   /** Returns this voter at another address, given as lines of text. */
   public Voter withAddress(String address) {
-    return new Voter(id, name, VoterCells.requirePrintable(VoterCells.splitAddress(address)), language);
+    return new Voter(
+        id, name, VoterCells.requirePrintable(VoterCells.splitAddress(address)), language);
   }
 
   static Voter decode(ByteReader reader) {

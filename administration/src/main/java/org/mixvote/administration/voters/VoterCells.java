@@ -1,14 +1,10 @@
 package org.mixvote.administration.voters;
 
-import java.util.stream.Collectors;
 import java.text.Normalizer;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Locale;
-import java.util.Map;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
-import org.mixvote.administration.input.CsvTable;
+import java.util.stream.Collectors;
 import org.mixvote.common.MalformedDataException;
 import org.mixvote.election.json.Constraints;
 
@@ -29,13 +25,17 @@ final class VoterCells {
   /** Joins several {@code cells} with hyphens, escaping their own so that no two ids collide. */
   static String parseId(List<String> cells) {
     List<String> parts =
-        cells.stream().map(cell -> parseLabel(FieldName.of(VoterField.ID), cleanLine("id", cell))).toList();
+        cells.stream()
+            .map(cell -> parseLabel(FieldName.of(VoterField.ID), cleanLine("id", cell)))
+            .toList();
     String id =
         parts.size() == 1
             ? parts.getFirst()
-            : cleanLine("id", parts.stream()
-                .map(part -> part.replace("\\", "\\\\").replace("-", "\\-"))
-                .collect(Collectors.joining("-")));
+            : cleanLine(
+                "id",
+                parts.stream()
+                    .map(part -> part.replace("\\", "\\\\").replace("-", "\\-"))
+                    .collect(Collectors.joining("-")));
     if (id.chars().noneMatch(Character::isLetterOrDigit)) {
       throw createError("id", id, "has no letter or digit");
     }
@@ -73,7 +73,10 @@ final class VoterCells {
   }
 
   static List<String> splitAddress(String text) {
-    return text.lines().map(line -> cleanLine("address", line)).filter(line -> !line.isEmpty()).toList();
+    return text.lines()
+        .map(line -> cleanLine("address", line))
+        .filter(line -> !line.isEmpty())
+        .toList();
   }
 
   static List<String> requirePrintable(List<String> lines) {

@@ -34,7 +34,9 @@ final class VoterColumns {
             .map(name -> '"' + name + '"')
             .collect(Collectors.toCollection(ArrayList::new));
     Set<VoterField> fields =
-        Stream.concat(recognizeColumns(names, options).entrySet().stream(), options.columns().entrySet().stream())
+        Stream.concat(
+                recognizeColumns(names, options).entrySet().stream(),
+                options.columns().entrySet().stream())
             .filter(entry -> !entry.getValue().isEmpty())
             .map(entry -> entry.getKey().field())
             .collect(Collectors.toSet());
@@ -105,7 +107,9 @@ final class VoterColumns {
             index ->
                 FieldName.findByHeader(names.get(index))
                     .filter(field -> !options.columns().containsKey(field))
-                    .ifPresent(field -> indexes.computeIfAbsent(field, _ -> new ArrayList<>()).add(index)));
+                    .ifPresent(
+                        field ->
+                            indexes.computeIfAbsent(field, _ -> new ArrayList<>()).add(index)));
     return indexes;
   }
 
@@ -118,7 +122,11 @@ final class VoterColumns {
   private static List<Integer> listIndexes(List<String> names, String name) {
     String key = Spelling.foldKey(name);
     return IntStream.range(0, names.size())
-        .filter(index -> key.isEmpty() ? names.get(index).equals(name) : Spelling.foldKey(names.get(index)).equals(key))
+        .filter(
+            index ->
+                key.isEmpty()
+                    ? names.get(index).equals(name)
+                    : Spelling.foldKey(names.get(index)).equals(key))
         .boxed()
         .toList();
   }
@@ -126,7 +134,9 @@ final class VoterColumns {
   /** Beside "Residential city", a column "City" names a district. */
   private List<Integer> selectSingleColumn(FieldName field, List<Integer> matches) {
     List<Integer> prefixed =
-        matches.stream().filter(index -> FieldName.hasAddressPrefix(header.names().get(index))).toList();
+        matches.stream()
+            .filter(index -> FieldName.hasAddressPrefix(header.names().get(index)))
+            .toList();
     List<Integer> selected = prefixed.isEmpty() ? matches : prefixed;
     if (selected.size() > 1) {
       throw new MalformedDataException(

@@ -1,22 +1,19 @@
 package org.mixvote.administration.voters;
 
-import java.util.List;
 import static java.util.Objects.requireNonNull;
 
 import java.io.IOException;
 import java.io.OutputStream;
 import java.io.Reader;
 import java.nio.file.Path;
-import java.util.Map;
+import java.util.List;
 import java.util.concurrent.atomic.AtomicReference;
 import org.mixvote.administration.input.CsvReader;
 import org.mixvote.administration.input.TextFiles;
 import org.mixvote.common.DurableFiles;
 import org.mixvote.common.MalformedDataException;
 
-/**
- * A CSV export of the electoral register. Reading it takes memory independent of its row count.
- */
+/** A CSV export of the electoral register. Reading it takes memory independent of its row count. */
 public record VoterList(Path file, ListOptions options) {
   private static final long MAXIMUM_BYTE_COUNT = 16L << 30;
 
@@ -38,7 +35,11 @@ public record VoterList(Path file, ListOptions options) {
       throws IOException {
     VoterStore.writeHeader(store);
     return TextFiles.parseFile(
-        file, MAXIMUM_BYTE_COUNT, options.encoding(), ", or name its encoding, as in --encoding windows-1252", reader -> sortRows(openCsv(reader), key, reportFile, store));
+        file,
+        MAXIMUM_BYTE_COUNT,
+        options.encoding(),
+        ", or name its encoding, as in --encoding windows-1252",
+        reader -> sortRows(openCsv(reader), key, reportFile, store));
   }
 
   private CsvReader openCsv(Reader reader) throws IOException {
@@ -53,11 +54,12 @@ public record VoterList(Path file, ListOptions options) {
       return csv;
     }
     try {
-      return CsvReader.open(
-          reader, names -> VoterColumns.listMissingColumns(names, options));
+      return CsvReader.open(reader, names -> VoterColumns.listMissingColumns(names, options));
     } catch (MalformedDataException exception) {
       throw new MalformedDataException(
-          exception.getMessage() + "; --column FIELD=HEADER selects a column, or FIELD=NUMBER with --no-header", exception);
+          exception.getMessage()
+              + "; --column FIELD=HEADER selects a column, or FIELD=NUMBER with --no-header",
+          exception);
     }
   }
 
@@ -78,11 +80,13 @@ public record VoterList(Path file, ListOptions options) {
                   voters.addRecord(accepted.getOrderedRecord());
                   sample.addVoter(accepted.getLineNumber(), accepted.decodeVoter());
                 })) {
-      RowValidator validator = new RowValidator(columns, selector, options.country(), key, report, candidates);
+      RowValidator validator =
+          new RowValidator(columns, selector, options.country(), key, report, candidates);
       validator.validateRows(csv);
       selector.requireNoUnusedStatus();
       int acceptedCount = filter.filterCandidates(candidates);
-      voters.drainRecords(record -> RecordFile.writeRecord(store, Candidate.extractStoredRecord(record)));
+      voters.drainRecords(
+          record -> RecordFile.writeRecord(store, Candidate.extractStoredRecord(record)));
       return new ImportSummary(
           csv.getHeader().lineNumber(),
           validator.getRowCount(),

@@ -36,7 +36,11 @@ final class VoterParser {
               .formatted(row.lastLineNumber()));
     }
     return new ParsedRow(
-        new Voter(parseId(row, warnings), parseName(row, warnings), parseAddress(row, warnings), parseLanguage(row, warnings)),
+        new Voter(
+            parseId(row, warnings),
+            parseName(row, warnings),
+            parseAddress(row, warnings),
+            parseLanguage(row, warnings)),
         warnings);
   }
 
@@ -46,11 +50,14 @@ final class VoterParser {
       throw new MalformedDataException("the row repeats the header");
     }
     if (row.firstLineNumber() == 1
-        && row.cells().stream().filter(cell -> FieldName.findByHeader(cell).isPresent()).count() > 1) {
+        && row.cells().stream().filter(cell -> FieldName.findByHeader(cell).isPresent()).count()
+            > 1) {
       throw new MalformedDataException("the row is a header; omit --no-header");
     }
     if (TRUNCATED_NUMBER.matcher(id).matches()) {
-      warnings.add("id \"%s\" has only zeros after 15 digits; a spreadsheet may have rounded it".formatted(id));
+      warnings.add(
+          "id \"%s\" has only zeros after 15 digits; a spreadsheet may have rounded it"
+              .formatted(id));
     }
     return id;
   }
@@ -63,12 +70,10 @@ final class VoterParser {
     String suffix = readNamePart(row, VoterField.NAME_SUFFIX);
     warnIfEmpty(FieldName.of(VoterField.FIRST_NAME), firstName, warnings);
     warnIfEmpty(FieldName.of(VoterField.LAST_NAME), lastName, warnings);
+    boolean hasSeparateParts = columns.hasField(FieldName.of(VoterField.LAST_NAME)) && columns.hasField(FieldName.of(VoterField.FIRST_NAME));
     boolean isComplete =
         columns.getIndexes(FieldName.of(VoterField.NAME)).size() > 1
-            || (columns.hasField(FieldName.of(VoterField.LAST_NAME))
-                    && columns.hasField(FieldName.of(VoterField.FIRST_NAME))
-                ? !name.isEmpty()
-                : name.startsWith(firstName + " "));
+            || (hasSeparateParts ? !name.isEmpty() : name.startsWith(firstName + " "));
     if (!isComplete) {
       name = String.join(" ", firstName, readNamePart(row, VoterField.MIDDLE_NAME), name, lastName);
     }
@@ -113,7 +118,8 @@ final class VoterParser {
           "the row has more cells than the header, and language \"%s\" is not a language; check for an unquoted separator"
               .formatted(language));
     }
-    warnings.add("language \"%s\" is not a language such as de, fr-CH or English".formatted(language));
+    warnings.add(
+        "language \"%s\" is not a language such as de, fr-CH or English".formatted(language));
     return language;
   }
 

@@ -24,7 +24,9 @@ final class VoterSample {
       firstVoters.pollLastEntry();
     }
     firstVoterByLineCount.merge(
-        voter.addressLines().size(), Map.entry(lineNumber, voter), BinaryOperator.minBy(Map.Entry.comparingByKey()));
+        voter.addressLines().size(),
+        Map.entry(lineNumber, voter),
+        BinaryOperator.minBy(Map.Entry.comparingByKey()));
   }
 
   Map<String, Long> countLanguages() {

@@ -1,6 +1,5 @@
 package org.mixvote.administration.letters;
 
-import org.mixvote.common.Hash;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -37,6 +36,7 @@ import org.mixvote.administration.TestSetup;
 import org.mixvote.administration.output.Language;
 import org.mixvote.administration.output.SpreadsheetCsv;
 import org.mixvote.administration.voters.Voter;
+import org.mixvote.common.Hash;
 import org.mixvote.crypto.credential.CredentialKey;
 import org.mixvote.crypto.credential.VoterCode;
 import org.mixvote.crypto.records.IndexRange;
@@ -197,7 +197,11 @@ class LetterWriterTest {
 
   private static String buildExpectedLink(int rollIndex) throws IOException {
     return "https://vote.example.org/#election=%s&lang=%s&voter=%s&code=&code=%s"
-        .formatted(setup.getManifest().getElectionId(), setup.getRegistrar(1).getVoters().readVoter(rollIndex).voter().language(), rollIndex, getCode(1, rollIndex));
+        .formatted(
+            setup.getManifest().getElectionId(),
+            setup.getRegistrar(1).getVoters().readVoter(rollIndex).voter().language(),
+            rollIndex,
+            getCode(1, rollIndex));
   }
 
   private static String getCode(int registrarIndex, int rollIndex) {
@@ -205,7 +209,9 @@ class LetterWriterTest {
   }
 
   private Path writeLetter(int rollIndex) throws IOException {
-    Mailing mailing = new Mailing(setup.getManifest(), 1, PAGE_URL, Language.EN).withPageHash(Hash.fromHex("0123abcd".repeat(8)));
+    Mailing mailing =
+        new Mailing(setup.getManifest(), 1, PAGE_URL, Language.EN)
+            .withPageHash(Hash.fromHex("0123abcd".repeat(8)));
     Path output = directory.resolve("letter-" + rollIndex);
     new LetterWriter(setup.getRegistrar(1), mailing, new PrintFormat(mailing))
         .writeBatches(new IndexRange(rollIndex, rollIndex + 1), 1000, output, _ -> {});

@@ -1,6 +1,5 @@
 package org.mixvote.administration.voters;
 
-import java.util.Optional;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -13,6 +12,7 @@ import java.text.Normalizer;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -64,7 +64,15 @@ class VoterListTest {
   @ParameterizedTest
   @CsvSource(
       quoteCharacter = '"',
-      value = {"D'Arcy,1.1", "darcy,1.1", "11,1.1", "Michal Sorensen,2", "GROSS,3", "isik,4", "نیکنام,5"})
+      value = {
+        "D'Arcy,1.1",
+        "darcy,1.1",
+        "11,1.1",
+        "Michal Sorensen,2",
+        "GROSS,3",
+        "isik,4",
+        "نیکنام,5"
+      })
   void findsAVoterInAnotherSpelling(String query, String expectedId) throws IOException {
     importText(
         "id,name,address\n1.1,Maeve D’Arcy,Sion\n2,Michał Sørensen,Sion\n3,Uwe Groß,Sion\n4,Ali Işık,Sion\n5,نیک\u200cنام,Sion");
@@ -75,8 +83,13 @@ class VoterListTest {
 
   @Test
   void assignsTheSameNumbersToTwoRegistersSpellings() throws IOException {
-    assertThat(importText("id,name,address\n1.01,Uwe Groß,Sion\n2,Ali Işık,Sion\n3,Zoë D’Arcy-Roy,Sion").assignmentHash())
-        .isEqualTo(importText("id,name,address\n101,UWE GROSS,Sion\n2,ALİ IŞIK,Sion\n3,DARCY ROY ZOE,Sion").assignmentHash());
+    assertThat(
+            importText(
+                    "id,name,address\n1.01,Uwe Groß,Sion\n2,Ali Işık,Sion\n3,Zoë D’Arcy-Roy,Sion")
+                .assignmentHash())
+        .isEqualTo(
+            importText("id,name,address\n101,UWE GROSS,Sion\n2,ALİ IŞIK,Sion\n3,DARCY ROY ZOE,Sion")
+                .assignmentHash());
   }
 
   static Stream<byte[]> listEquivalentFiles() {
@@ -212,7 +225,8 @@ class VoterListTest {
     assertThat(importBytes(content, Map.of(FieldName.parse("id"), List.of("ahv nr"))).voters())
         .map(Voter::id)
         .containsExactly("756");
-    assertThatThrownBy(() -> importBytes(content, Map.of(FieldName.parse("city"), List.of("Gemeinde"))))
+    assertThatThrownBy(
+            () -> importBytes(content, Map.of(FieldName.parse("city"), List.of("Gemeinde"))))
         .hasMessageContaining("line 1: the header has no column \"Gemeinde\"");
   }
 
@@ -255,11 +269,14 @@ class VoterListTest {
     return importBytes(text.getBytes(UTF_8), Map.of());
   }
 
-  private Result importBytes(byte[] content, Map<FieldName, List<String>> columns) throws IOException {
+  private Result importBytes(byte[] content, Map<FieldName, List<String>> columns)
+      throws IOException {
     Path reportFile = directory.resolve("report-" + ++importCount);
     Path storeFile = directory.resolve("store-" + importCount);
     ImportSummary summary =
-        new VoterList(Files.write(directory.resolve("list"), content), new ListOptions(columns, Map.of(), List.of(), UTF_8, true, Optional.empty()))
+        new VoterList(
+                Files.write(directory.resolve("list"), content),
+                new ListOptions(columns, Map.of(), List.of(), UTF_8, true, Optional.empty()))
             .importRows(KEY, reportFile, storeFile);
     VoterStore store = new VoterStore(storeFile, summary.acceptedCount());
     List<Voter> voters = new ArrayList<>();

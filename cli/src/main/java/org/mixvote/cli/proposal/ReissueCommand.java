@@ -1,12 +1,12 @@
 package org.mixvote.cli.proposal;
 
-import org.mixvote.administration.letters.LetterWriter;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
+import org.mixvote.administration.letters.LetterWriter;
 import org.mixvote.administration.proposal.Proposal;
 import org.mixvote.administration.proposal.ProposalFiles;
 import org.mixvote.administration.proposal.ReissueProposal;
@@ -134,7 +134,8 @@ public final class ReissueCommand {
       LetterWriter writer = letters.createWriter(manifest, data.openDirectory(key));
       NumberedVoter recipient = writer.writeReissuedLetter(receipt, newAddress, letterFile);
       if (writer.lacksLanguage(recipient.voter())) {
-        output.printProgress("The letter is not in the voter's language: " + recipient.voter().language());
+        output.printProgress(
+            "The letter is not in the voter's language: " + recipient.voter().language());
       }
       output.printResult(
           recipient,

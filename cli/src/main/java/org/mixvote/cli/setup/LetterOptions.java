@@ -1,6 +1,5 @@
 package org.mixvote.cli.setup;
 
-import org.mixvote.common.Hash;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.Objects;
@@ -14,6 +13,7 @@ import org.mixvote.administration.output.SpreadsheetCsv;
 import org.mixvote.administration.proposal.ProposalFiles;
 import org.mixvote.administration.registrar.RegistrarDirectory;
 import org.mixvote.cli.BoardOptions;
+import org.mixvote.common.Hash;
 import org.mixvote.election.entry.ElectionEntry;
 import org.mixvote.election.manifest.Manifest;
 import picocli.CommandLine.Option;
@@ -28,7 +28,10 @@ public final class LetterOptions {
   @Option(names = "--url", required = true, paramLabel = "URL", description = "The voting page.")
   String pageUrl;
 
-  @Option(names = "--page-hash", paramLabel = "HEX", description = "The output of 'page hash', to print on each letter.")
+  @Option(
+      names = "--page-hash",
+      paramLabel = "HEX",
+      description = "The output of 'page hash', to print on each letter.")
   @Nullable Hash pageHash;
 
   @Option(names = "--format", description = "html for printable letters, csv for a mail merge.")

@@ -1,12 +1,12 @@
 package org.mixvote.cli.setup;
 
-import org.mixvote.administration.voters.ValueCounts;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.Objects;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
 import org.mixvote.administration.letters.LetterWriter;
+import org.mixvote.administration.voters.ValueCounts;
 import org.mixvote.cli.ExitStatus;
 import org.mixvote.cli.ManifestOptions;
 import org.mixvote.cli.OutputOptions;
@@ -75,7 +75,9 @@ final class LettersCommand implements Callable<Integer> {
     if (!summary.fallbackCounts().isEmpty()) {
       output.printProgress(
           "Letters in %s instead of the voter's language: %s"
-              .formatted(summary.fallbackLanguage().getTag(), ValueCounts.formatCounts(summary.fallbackCounts())));
+              .formatted(
+                  summary.fallbackLanguage().getTag(),
+                  ValueCounts.formatCounts(summary.fallbackCounts())));
     }
     output.printResult(
         summary,

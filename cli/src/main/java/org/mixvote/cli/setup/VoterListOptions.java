@@ -1,26 +1,26 @@
 package org.mixvote.cli.setup;
 
-import org.mixvote.administration.voters.FieldName;
-import org.mixvote.administration.voters.IsoCodes;
-import org.mixvote.administration.voters.ListOptions;
-import org.mixvote.cli.UsageException;
-import java.util.List;
-import java.util.ArrayList;
-import java.util.LinkedHashMap;
-import java.util.function.Function;
+import java.io.IOException;
 import java.nio.charset.Charset;
 import java.nio.charset.StandardCharsets;
-import java.io.IOException;
 import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
+import org.mixvote.administration.voters.FieldName;
 import org.mixvote.administration.voters.ImportReport;
 import org.mixvote.administration.voters.ImportSummary;
-import org.mixvote.common.MalformedDataException;
+import org.mixvote.administration.voters.IsoCodes;
+import org.mixvote.administration.voters.ListOptions;
 import org.mixvote.administration.voters.VoterList;
 import org.mixvote.cli.OutputFiles;
+import org.mixvote.cli.UsageException;
+import org.mixvote.common.MalformedDataException;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
@@ -56,16 +56,22 @@ final class VoterListOptions {
       description = "A column that gives no field and does not decide who may vote.")
   @Nullable List<String> ignoredColumns;
 
-  @Option(names = "--no-header", description = "The list has no header: each HEADER is a column number, from 1.")
+  @Option(
+      names = "--no-header",
+      description = "The list has no header: each HEADER is a column number, from 1.")
   boolean hasNoHeader;
 
-  @Option(names = "--encoding", paramLabel = "NAME", description = "The list's encoding, such as windows-1252.")
+  @Option(
+      names = "--encoding",
+      paramLabel = "NAME",
+      description = "The list's encoding, such as windows-1252.")
   Charset encoding = StandardCharsets.UTF_8;
 
   @Option(
       names = "--country",
       paramLabel = "CODE",
-      description = "The country of addresses that name none, such as US. By default it is inferred.")
+      description =
+          "The country of addresses that name none, such as US. By default it is inferred.")
   @Nullable String country;
 
   @Option(
@@ -90,7 +96,10 @@ final class VoterListOptions {
 
   private static String parseCountry(String text) {
     return IsoCodes.findCountry(text)
-        .orElseThrow(() -> new UsageException("--country is \"%s\", expected a code such as US".formatted(text)));
+        .orElseThrow(
+            () ->
+                new UsageException(
+                    "--country is \"%s\", expected a code such as US".formatted(text)));
   }
 
   /** Groups the values of KEY=VALUE arguments by key, in their order. */
@@ -100,10 +109,13 @@ final class VoterListOptions {
     for (String pair : Objects.requireNonNullElse(pairs, List.<String>of())) {
       String[] parts = pair.split("=", 2);
       if (parts.length < 2) {
-        throw new UsageException("%s is \"%s\", expected an equals sign".formatted(optionName, pair));
+        throw new UsageException(
+            "%s is \"%s\", expected an equals sign".formatted(optionName, pair));
       }
       try {
-        valuesByKey.computeIfAbsent(keyParser.apply(parts[0]), _ -> new ArrayList<>()).add(parts[1]);
+        valuesByKey
+            .computeIfAbsent(keyParser.apply(parts[0]), _ -> new ArrayList<>())
+            .add(parts[1]);
       } catch (MalformedDataException exception) {
         throw new UsageException(optionName + ": " + exception.getMessage());
       }

@@ -2,11 +2,13 @@ package org.mixvote.cli.voter;
 
 import java.io.IOException;
 import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.util.Locale;
 import java.util.Map;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
+import org.mixvote.administration.input.ReceiptFiles;
 import org.mixvote.cli.BoardOptions;
 import org.mixvote.cli.ExitStatus;
 import org.mixvote.cli.ManifestOptions;
@@ -31,8 +33,12 @@ import picocli.CommandLine.Parameters;
 /** What a voter can do with a receipt. */
 @Command(
     name = "receipt",
-    description = "Check a receipt, or verify evidence against the board.",
-    subcommands = {ReceiptCommand.Check.class, ReceiptCommand.VerifyEvidence.class})
+    description = "Check or find a receipt, or verify evidence against the board.",
+    subcommands = {
+      ReceiptCommand.Check.class,
+      FindReceiptCommand.class,
+      ReceiptCommand.VerifyEvidence.class
+    })
 public final class ReceiptCommand {
   record CheckResult(
       String status,
@@ -88,13 +94,16 @@ public final class ReceiptCommand {
     private BallotReceipt loadReceipt(Manifest manifest, VoterClient client) throws IOException {
       Path file = Path.of(receiptArgument);
       if (Files.exists(file)) {
-        return DocumentFiles.readDocument(
+        return ReceiptFiles.readReceipt(
             file, "a ballot receipt", bytes -> BallotReceipt.parse(bytes, manifest));
       }
       TrackingCode code;
       try {
         code = TrackingCode.parse(receiptArgument);
       } catch (MalformedDataException exception) {
+        if (receiptArgument.matches(".*[./].*")) {
+          throw new NoSuchFileException(receiptArgument);
+        }
         throw new MalformedDataException(
             "%s is neither a file nor a tracking code: %s"
                 .formatted(receiptArgument, exception.getMessage()),
@@ -107,7 +116,7 @@ public final class ReceiptCommand {
                       "receipt.absent", "the board has no ballot with tracking code " + code));
     }
 
-    private static String describeStatus(ReceiptStatus status, @Nullable String evidenceFile) {
+    static String describeStatus(ReceiptStatus status, @Nullable String evidenceFile) {
       return switch (status) {
         case SAVED -> "is saved, and is the voter's current ballot. The count has not finished.";
         case REPLACED ->

@@ -6,20 +6,20 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
 import org.mixvote.cli.BoardOptions;
 import org.mixvote.cli.ExitStatus;
 import org.mixvote.cli.OutputFiles;
 import org.mixvote.cli.OutputOptions;
-import org.mixvote.cli.UsageException;
 import org.mixvote.client.voting.BallotReceipt;
 import org.mixvote.client.voting.CastOutcome;
 import org.mixvote.client.voting.VoterClient;
 import org.mixvote.client.voting.VoterSession;
 import org.mixvote.common.DurableFiles;
-import org.mixvote.crypto.credential.CredentialKey;
-import org.mixvote.crypto.credential.VoterCode;
+import org.mixvote.common.VerificationException;
+import org.mixvote.crypto.ballot.BallotOpening;
 import org.mixvote.election.manifest.Manifest;
 import org.mixvote.transport.Futures;
 import picocli.CommandLine.Command;
@@ -34,14 +34,11 @@ import picocli.CommandLine.Option;
       "Codes and answers are asked for, or read one a line from standard input."
     })
 public final class VoteCommand implements Callable<Integer> {
+  private static final String FIND_ADVICE = "'mixvote receipt find' shows which ballot is current.";
+
   @Mixin BoardOptions board;
 
-  @Option(
-      names = "--voter",
-      required = true,
-      paramLabel = "NUMBER",
-      description = "The voter number on your letters.")
-  Integer rollIndex;
+  @Mixin CredentialOptions credential;
 
   @Option(
       names = "--receipt",
@@ -49,12 +46,6 @@ public final class VoteCommand implements Callable<Integer> {
       paramLabel = "FILE",
       description = "The receipt file to create.")
   Path receiptFile;
-
-  @Option(
-      names = "--codes",
-      paramLabel = "FILE",
-      description = "Read the codes from this file, one a line.")
-  @Nullable Path codesFile;
 
   @Option(
       names = "--answer",
@@ -67,7 +58,7 @@ public final class VoteCommand implements Callable<Integer> {
 
   @Override
   public Integer call() throws IOException {
-    UsageException.requireRange("--voter", rollIndex, 0, Integer.MAX_VALUE);
+    int rollIndex = credential.getRollIndex();
     Path pendingFile = Path.of(receiptFile + ".pending");
     boolean isResend = Files.exists(pendingFile);
     if (!isResend) {
@@ -81,13 +72,16 @@ public final class VoteCommand implements Callable<Integer> {
               isResend
                   ? Futures.await(client.castBallot(pending.readBallot(), board.getTimeout()))
                   : castNewBallot(manifest, client, pending);
+          String fingerprint =
+              BallotOpening.computeFingerprint(
+                  manifest.getElectionId(), pending.readBallot().getCiphertextBytes());
           if (outcome instanceof CastOutcome.Saved saved) {
             DurableFiles.writeFile(receiptFile, saved.receipt().toBytes());
           }
           if (!(outcome instanceof CastOutcome.Unconfirmed)) {
             Files.deleteIfExists(pendingFile);
           }
-          printOutcome(outcome, isResend);
+          printOutcome(outcome, isResend, fingerprint);
           return ExitStatus.of(outcome instanceof CastOutcome.Saved);
         });
   }
@@ -95,18 +89,25 @@ public final class VoteCommand implements Callable<Integer> {
   private CastOutcome castNewBallot(
       Manifest manifest, VoterClient client, PendingBallotFile pending) throws IOException {
     VoterInput input = new VoterInput(manifest, LineInput.openSystemInput());
-    List<VoterCode> codes = codesFile == null ? input.promptForCodes() : input.readCodes(codesFile);
+    VoterSession session = credential.openSession(client, input);
     List<Integer> answers =
         input.readAnswers(Objects.requireNonNullElse(givenAnswers, List.of()), ballotText);
-    CredentialKey key = CredentialKey.derive(manifest.getNonce(), rollIndex, codes);
-    return new VoterSession(client, rollIndex, key)
-        .castVote(answers, board.getTimeout(), pending::writeBallot);
+    try {
+      return session.castVote(answers, board.getTimeout(), pending::writeBallot);
+    } catch (VerificationException refusal) {
+      if (Set.of("voter.polls_closed", "voter.already_voted").contains(refusal.getCheckName())) {
+        output.printProgress(FIND_ADVICE);
+      }
+      throw refusal;
+    }
   }
 
-  private void printOutcome(CastOutcome outcome, boolean isResend) {
+  private void printOutcome(CastOutcome outcome, boolean isResend, String fingerprint) {
     String prefix =
         isResend
-            ? "Resent the pending ballot of an earlier run, with the answers given then.\n"
+            ? "Resent the pending ballot of an earlier run, with the answers given then.\nIf you have voted since, "
+                + FIND_ADVICE
+                + "\n"
             : "";
     switch (outcome) {
       case CastOutcome.Saved(BallotReceipt receipt) ->
@@ -118,10 +119,12 @@ public final class VoteCommand implements Callable<Integer> {
                   isResend,
                   "tracking_code",
                   receipt.getTrackingCode().toString(),
+                  "fingerprint",
+                  fingerprint,
                   "log_index",
                   receipt.getLogIndex()),
-              "%sYour ballot is saved.\nTracking code: %s\nReceipt: %s"
-                  .formatted(prefix, receipt.getTrackingCode(), receiptFile));
+              "%sYour ballot is saved.\nTracking code: %s\nBallot fingerprint: %s\nReceipt: %s"
+                  .formatted(prefix, receipt.getTrackingCode(), fingerprint, receiptFile));
       case CastOutcome.Refused(String code, String message) ->
           output.printResult(
               Map.of("status", "refused", "resent", isResend, "code", code, "message", message),
@@ -129,12 +132,21 @@ public final class VoteCommand implements Callable<Integer> {
                   .formatted(prefix, code, message));
       case CastOutcome.Unconfirmed(String reason) ->
           output.printResult(
-              Map.of("status", "unconfirmed", "resent", isResend, "message", reason),
+              Map.of(
+                  "status",
+                  "unconfirmed",
+                  "resent",
+                  isResend,
+                  "fingerprint",
+                  fingerprint,
+                  "message",
+                  reason),
               """
               %sThe ballot is not saved yet, but may still count: %s
-              Run the same command again to resend it.
+              Ballot fingerprint: %s
+              Run the same command again to resend it. %s
               """
-                  .formatted(prefix, reason));
+                  .formatted(prefix, reason, fingerprint, FIND_ADVICE));
     }
   }
 }

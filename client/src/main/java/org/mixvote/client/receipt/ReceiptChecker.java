@@ -128,7 +128,7 @@ public final class ReceiptChecker {
         Optional.of(Evidence.of(manifest.getElectionId(), receipt, agreed.statements())));
   }
 
-  private static ReceiptStatus getCurrentBallotStatus(PollState pollState) {
+  public static ReceiptStatus getCurrentBallotStatus(PollState pollState) {
     return switch (pollState.stage()) {
       case NOT_OPEN, OPEN, CLOSED -> ReceiptStatus.SAVED;
       case COUNTED -> ReceiptStatus.COUNTED;

@@ -2,6 +2,7 @@ package org.mixvote.client.voting;
 
 import org.mixvote.common.Hash;
 import org.mixvote.common.VerificationException;
+import org.mixvote.crypto.ballot.BallotOpening;
 import org.mixvote.election.entry.BallotEntry;
 import org.mixvote.election.manifest.Manifest;
 import org.mixvote.tlog.LogIdentity;
@@ -63,6 +64,13 @@ public final class BallotReceipt {
 
   public TrackingCode getTrackingCode() {
     return TrackingCode.of(getLogIndex(), ballotHash);
+  }
+
+  /** Returns the fingerprint that the voter saw before the ballot was sent. */
+  public String computeFingerprint() {
+    return BallotOpening.computeFingerprint(
+        getCheckpoint().checkpoint().logId(),
+        BallotEntry.fromEntry(receipt.getEntry()).ballot().getCiphertextBytes());
   }
 
   /** Fails the check {@code receipt.credential} if the ballot is another voter's. */

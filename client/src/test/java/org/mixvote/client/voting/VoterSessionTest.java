@@ -89,6 +89,27 @@ class VoterSessionTest {
         .hasMessageStartingWith("voter.polls_not_open");
   }
 
+  @Test
+  void findsTheCurrentBallotBeforeAndAfterTheClose() throws IOException {
+    assertThat(session.findCurrentBallot(TIMEOUT).receipt()).isEmpty();
+    MockReplicas.saveBallot(client, replicas.createBallot(0));
+    BallotReceipt revote = MockReplicas.saveBallot(client, replicas.createBallot(0));
+    assertThat(session.findCurrentBallot(TIMEOUT).receipt())
+        .map(BallotReceipt::getBallotHash)
+        .contains(revote.getBallotHash());
+
+    replicas.getLog().updateDriver(ElectionDriver::closePolls);
+
+    VoterSession.CurrentBallot current = session.findCurrentBallot(TIMEOUT);
+    assertThat(current.pollState().hasClosed()).isTrue();
+    assertThat(current.receipt())
+        .map(BallotReceipt::getBallotHash)
+        .contains(revote.getBallotHash());
+    assertThatThrownBy(
+            () -> new VoterSession(client, 0, ELECTION.getCredential(1)).findCurrentBallot(TIMEOUT))
+        .hasMessageStartingWith("voter.not_on_roll");
+  }
+
   private Hash getCurrentBallotHash() {
     return client
         .fetchCredential(0, TIMEOUT)

@@ -34,8 +34,17 @@ public record BallotOpening(Ciphertext ciphertext, Scalar randomness) {
 
   /** Returns the commitment that the voting page showed before the challenge. */
   public String computeFingerprint(Hash electionId) {
-    ByteWriter writer = ByteWriter.withLabel("mixvote/v1/ballot-fingerprint").writeHash(electionId);
+    ByteWriter writer = new ByteWriter();
     ciphertext.encode(writer);
+    return computeFingerprint(electionId, writer.toBytes());
+  }
+
+  /** Returns the fingerprint of any ballot, whether it was challenged or cast. */
+  public static String computeFingerprint(Hash electionId, byte[] ciphertextBytes) {
+    ByteWriter writer =
+        ByteWriter.withLabel("mixvote/v1/ballot-fingerprint")
+            .writeHash(electionId)
+            .writeBytes(ciphertextBytes);
     return TypedCode.formatInGroups(
         TypedCode.encodePrefix(writer.toHash().toBytes(), FINGERPRINT_LENGTH));
   }

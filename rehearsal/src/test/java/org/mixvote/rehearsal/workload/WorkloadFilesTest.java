@@ -60,7 +60,7 @@ class WorkloadFilesTest {
     assertThat(describeRows(readFiles("\ufeff" + ELECTION, ("\ufeff" + VOTES).getBytes(UTF_16LE))))
         .isEqualTo(EXPECTED_ROWS);
     assertThatThrownBy(() -> readFiles(ELECTION, ("Brücke\n" + VOTES).getBytes(ISO_8859_1)))
-        .hasMessageContaining("votes.csv: is not UTF-8");
+        .hasMessageContaining("votes.csv: line 1 is not UTF-8");
   }
 
   @Test

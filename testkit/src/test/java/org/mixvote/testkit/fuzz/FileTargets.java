@@ -1,6 +1,5 @@
 package org.mixvote.testkit.fuzz;
 
-import org.mixvote.administration.voters.ListOptions;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.mixvote.testkit.fuzz.Samples.ELECTION;
@@ -13,7 +12,6 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.List;
-import java.util.Map;
 import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.function.Function;
@@ -25,6 +23,7 @@ import org.mixvote.administration.proposal.PostponementProposal;
 import org.mixvote.administration.proposal.Proposal;
 import org.mixvote.administration.proposal.ProposalFiles;
 import org.mixvote.administration.proposal.ReissueProposal;
+import org.mixvote.administration.voters.ListOptions;
 import org.mixvote.administration.voters.VoterList;
 import org.mixvote.common.ByteReader;
 import org.mixvote.common.ByteWriter;

@@ -1,0 +1,67 @@
+package org.mixvote.administration.input;
+
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.function.Function;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import org.mixvote.common.MalformedDataException;
+import org.mixvote.election.json.DocumentFiles;
+
+/**
+ * Reads a receipt that mail or an editor has wrapped, quoted, re-encoded or surrounded with text.
+ * Its base64 characters alone determine the canonical text, which is then verified as usual.
+ */
+public final class ReceiptFiles {
+  private static final Pattern IGNORED_CHARACTERS = Pattern.compile("[^A-Za-z0-9+/=]+");
+  private static final String START = "c2sporg/tlogproofv1extra";
+  private static final Pattern FIELDS =
+      Pattern.compile(
+          """
+          (?<entry>.+?) index (?<index>\\d{1,19}) (?<proof>(?:[^=]{43}=){0,64})
+          (?<origin>mixvote/v1/[0-9a-f]{64}) (?<size>\\d{1,19}) (?<root>[^=]{43}=)
+          """,
+          Pattern.COMMENTS);
+  private static final Pattern SIGNATURE = Pattern.compile("(mixvote/replica/\\d{1,5})([^=]{91}=)");
+
+  private ReceiptFiles() {}
+
+  /** Passes the canonical text to {@code parser}. {@code kind} names the file in errors. */
+  public static <T> T readReceipt(Path file, String kind, Function<byte[], T> parser)
+      throws IOException {
+    return DocumentFiles.readDocument(file, kind, bytes -> parser.apply(restoreText(bytes)));
+  }
+
+  private static byte[] restoreText(byte[] bytes) {
+    String symbols = IGNORED_CHARACTERS.matcher(new String(bytes, ISO_8859_1)).replaceAll("");
+    int start = symbols.indexOf(START);
+    if (start < 0) {
+      throw new MalformedDataException("has no line \"c2sp.org/tlog-proof@v1\"");
+    }
+    if (start != symbols.lastIndexOf(START)) {
+      throw new MalformedDataException("has more than one receipt");
+    }
+    Matcher fields = FIELDS.matcher(symbols).region(start + START.length(), symbols.length());
+    if (!fields.lookingAt()) {
+      throw new MalformedDataException("a part of the receipt is missing or altered");
+    }
+    StringBuilder text =
+        new StringBuilder(
+            "c2sp.org/tlog-proof@v1\nextra %s\nindex %s\n%s\n%s\n%s\n%s\n\n"
+                .formatted(
+                    fields.group("entry"),
+                    fields.group("index"),
+                    fields.group("proof").replace("=", "=\n"),
+                    fields.group("origin"),
+                    fields.group("size"),
+                    fields.group("root")));
+    SIGNATURE
+        .matcher(symbols.substring(fields.end()))
+        .results()
+        .forEach(line -> text.append("— %s %s\n".formatted(line.group(1), line.group(2))));
+    return text.toString().getBytes(UTF_8);
+  }
+}

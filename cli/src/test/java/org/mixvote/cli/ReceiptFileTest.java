@@ -1,0 +1,71 @@
+package org.mixvote.cli;
+
+import static java.nio.charset.StandardCharsets.UTF_16;
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.io.IOException;
+import java.nio.charset.Charset;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
+import org.mixvote.administration.proposal.ProposalFiles;
+import org.mixvote.common.VerificationException;
+import org.mixvote.election.manifest.Manifest;
+
+class ReceiptFileTest {
+  @TempDir static Path directory;
+  private static Manifest manifest;
+  private static String receipt;
+
+  @BeforeAll
+  static void readFixture() throws Exception {
+    ReleaseFixture fixture = ReleaseFixture.extractRelease("0.1.0", directory);
+    manifest = fixture.readManifest();
+    receipt = Files.readString(fixture.resolvePath("public/reissue.receipt"));
+  }
+
+  static Stream<byte[]> restoresWhatMailAndEditorsChange() {
+    Stream<String> texts =
+        Stream.of(
+            receipt.replace("\n", "\r\n"),
+            "\ufeff" + receipt.strip(),
+            receipt.replace("\n", " \n\n"),
+            receipt.replace('\n', ' '),
+            receipt.replaceAll(".{30}", "$0\n"),
+            receipt.replace("—", "--").replaceAll("(?m)^", "> "),
+            "Dear Ann,\n\n" + receipt + "\n-- \nSent from my phone");
+    return Stream.concat(
+        texts.map(text -> text.getBytes(UTF_8)),
+        Stream.of(UTF_16, Charset.forName("windows-1252")).map(receipt::getBytes));
+  }
+
+  @ParameterizedTest(name = "{index}")
+  @MethodSource
+  void restoresWhatMailAndEditorsChange(byte[] content) throws IOException {
+    assertThat(readReceipt(content)).isEqualTo(receipt);
+  }
+
+  @Test
+  void refusesAlteredContent() {
+    assertThatThrownBy(() -> readReceipt(receipt.replace("index 119", "index 118").getBytes(UTF_8)))
+        .isInstanceOf(VerificationException.class);
+    assertThatThrownBy(() -> readReceipt(receipt.substring(0, 600).getBytes(UTF_8)))
+        .hasMessageContaining("is missing");
+    assertThatThrownBy(() -> readReceipt(receipt.repeat(2).getBytes(UTF_8)))
+        .hasMessageContaining("more than one receipt");
+    assertThatThrownBy(() -> readReceipt(new byte[10])).hasMessageContaining("has no line");
+  }
+
+  private static String readReceipt(byte[] content) throws IOException {
+    Path file = Files.write(directory.resolve("edited.receipt"), content);
+    return new String(
+        ProposalFiles.readReceipt(file, manifest).toText(manifest.getLogIdentity()), UTF_8);
+  }
+}
