@@ -1,5 +1,6 @@
 package org.mixvote.cli;
 
+import java.util.stream.Collectors;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.catchThrowable;
 
@@ -16,9 +17,11 @@ import picocli.CommandLine.Model.OptionSpec;
 import picocli.CommandLine.OverwrittenOptionException;
 
 class RepeatedOptionTest {
+  private final CommandLine root = Main.createCommandLine(Clock.systemUTC());
+
   @Test
   void everyOptionKeepsBothValuesOrRefusesTheSecond() {
-    List<CommandLine> commands = streamCommands(Main.createCommandLine(Clock.systemUTC())).toList();
+    List<CommandLine> commands = streamCommands(root).toList();
     assertThat(commands).hasSizeGreaterThan(40);
     for (CommandLine command : commands) {
       command.getCommandSpec().options().stream()
@@ -27,11 +30,12 @@ class RepeatedOptionTest {
     }
   }
 
-  private static void assertNoValueIsDropped(CommandLine command, OptionSpec option) {
+  private void assertNoValueIsDropped(CommandLine command, OptionSpec option) {
     String argument =
         option.longestName() + "=" + createValue(option);
-    Throwable error = catchThrowable(() -> command.parseArgs(argument, argument));
-    String description = command.getCommandSpec().qualifiedName() + " " + argument;
+    String description = command.getCommandSpec().qualifiedName() + formatRequiredFlags(option) + " " + argument;
+    String[] arguments = (description + " " + argument).substring("mixvote ".length()).split(" ", -1);
+    Throwable error = catchThrowable(() -> root.parseArgs(arguments));
     if (option.isMultiValue()) {
       assertThat(option.<Object>getValue())
           .as(description)
@@ -42,6 +46,14 @@ class RepeatedOptionTest {
           .as(description)
           .isInstanceOfAny(OverwrittenOptionException.class, MaxValuesExceededException.class);
     }
+  }
+
+  private static String formatRequiredFlags(OptionSpec option) {
+    return Stream.ofNullable(option.group())
+        .flatMap(group -> group.options().stream())
+        .filter(sibling -> sibling.required() && sibling.arity().max() == 0)
+        .map(flag -> " " + flag.longestName())
+        .collect(Collectors.joining());
   }
 
   private static String createValue(OptionSpec option) {
