@@ -170,6 +170,55 @@ class ElectionSetupTest {
   }
 
   @Test
+  void namesTheTextThatIsTooLong() throws IOException {
+    editElectionFile("Nein", "N".repeat(5000));
+    writeDraft("draft")
+        .assertFailure(1, "question bridge: length of questions[0].choices[1].text.de is 5000");
+    editElectionFile("title = { en = \"", "title = { en = \"" + "Act ".repeat(150));
+    writeDraft("draft").assertFailure(1, "length of title.en", "600");
+  }
+
+  @Test
+  void keepsParagraphsAndReplacesTabs() throws IOException {
+    editElectionFile("Nein", "1.\tNein\\n\\nNie");
+    writeDraft("draft").assertSuccess();
+    assertThat(readDraft().questions().getFirst().choices().getLast().text().getText("de"))
+        .isEqualTo("1. Nein\n\nNie");
+  }
+
+  @Test
+  void namesAnOrganisationWithSeveralRoles() throws IOException {
+    for (String role : List.of("replica", "mixer")) {
+      runCommand(
+              "keygen --role ? --name ? --key ? --identity ?",
+              role,
+              "Sion " + role,
+              getFile(role + ".key"),
+              getFile(role + ".json"))
+          .assertSuccess();
+      editElectionFile(role + "-1.json", role + ".json");
+    }
+
+    assertThat(writeDraft("draft").assertSuccess().output())
+        .containsOnlyOnce("one organisation runs")
+        .contains("replica 1 (Sion replica) and mixer 1 (Sion mixer)");
+  }
+
+  @Test
+  void namesATrailingComma() throws IOException {
+    for (String json :
+        List.of(
+            "{\n\"format_version\": 1,\n}",
+            "{\"mixers\": [\n{\"node\": \"127.0.0.1:1\", \"admin\": \"127.0.0.1:2\"},\n]}")) {
+      runCommand(
+              "status --election-id ? --addresses ?",
+              "0".repeat(64),
+              Files.writeString(getFile("addresses"), json))
+          .assertFailure(1, "remove the comma", "line 3");
+    }
+  }
+
+  @Test
   void neverOverwritesAFile() throws IOException {
     writeDraft("draft").assertSuccess();
     ElectionDraft original = readDraft();
@@ -181,6 +230,9 @@ class ElectionSetupTest {
   @ValueSource(
       strings = {
         "2130-03-03T07:00:00+01:00",
+        "'2130-03-02 24:00 America/Chicago'",
+        "'2130-03-02 10:00 PM America/Los_Angeles'",
+        "'2130-03-03 6:00 a.m. UTC'",
         "\"2130-03-03 7:00 europe/zurich\"",
         "'2130-03-03 06:00 UTC'"
       })
@@ -207,6 +259,9 @@ class ElectionSetupTest {
       2130-03-03 21:00 | 2030-03-31 02:30 | a clock change skips this time
       2130-03-03 21:00 | 03/03/2130 21:00 | expected year-month-day
       2130-03-03 21:00 | 2130-02-30 21:00 | expected a date and time that exist
+      21:00            | 12:00 AM         | a 24-hour time without AM or PM
+      21:00            | 24:30            | a date and time that exist
+      Nein             | Ein "Nein" dazu  | a text contains a straight quote
       21:00            | 06:00            | must be before closing_time
       2130             | 2020             | has passed
       revoting_allowed | revoting         | unknown key revoting

@@ -1,13 +1,13 @@
 package org.mixvote.cli;
 
-import java.util.stream.Collectors;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.catchThrowable;
 
+import java.nio.charset.Charset;
 import java.time.Clock;
-import java.time.Duration;
 import java.util.Collection;
 import java.util.List;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.mixvote.common.Hash;
@@ -31,10 +31,11 @@ class RepeatedOptionTest {
   }
 
   private void assertNoValueIsDropped(CommandLine command, OptionSpec option) {
-    String argument =
-        option.longestName() + "=" + createValue(option);
-    String description = command.getCommandSpec().qualifiedName() + formatRequiredFlags(option) + " " + argument;
-    String[] arguments = (description + " " + argument).substring("mixvote ".length()).split(" ", -1);
+    String argument = option.longestName() + "=" + createValue(option);
+    String description =
+        command.getCommandSpec().qualifiedName() + formatRequiredFlags(option) + " " + argument;
+    String[] arguments =
+        (description + " " + argument).substring("mixvote ".length()).split(" ", -1);
     Throwable error = catchThrowable(() -> root.parseArgs(arguments));
     if (option.isMultiValue()) {
       assertThat(option.<Object>getValue())
@@ -61,8 +62,8 @@ class RepeatedOptionTest {
     if (type.isEnum()) {
       return ((Enum<?>) type.getEnumConstants()[0]).name();
     }
-    if (type == Duration.class) {
-      return "PT1S";
+    if (type == Charset.class) {
+      return "UTF-8";
     }
     return type == Hash.class ? "1".repeat(64) : "1";
   }

@@ -13,7 +13,9 @@ import java.util.List;
 import java.util.Map;
 import java.util.stream.Collectors;
 import org.mixvote.administration.input.Document;
+import org.mixvote.common.MalformedDataException;
 import org.mixvote.crypto.ballot.AnswerCodec;
+import org.mixvote.election.json.Constraints;
 import org.mixvote.election.json.Json;
 import org.mixvote.election.manifest.Choice;
 import org.mixvote.election.manifest.LocalizedText;
@@ -26,6 +28,10 @@ import org.mixvote.election.participant.Identity;
 /** The TOML file in which officials describe an election. A draft keeps only its UTC offsets. */
 public record ElectionFile(ElectionDraft draft, ZoneId openingZone, ZoneId closingZone) {
   private static final int MAXIMUM_IDENTITY_FILE_COUNT = 1000;
+
+  /** The longest title that a letter prints legibly. */
+  private static final int MAXIMUM_TITLE_LENGTH = 600;
+
   private static final List<String> KEYS =
       List.of(
           "title",
@@ -60,7 +66,7 @@ public record ElectionFile(ElectionDraft draft, ZoneId openingZone, ZoneId closi
           ZonedDateTime closingTime = parseTime(root.getField("closing_time"));
           ElectionDraft draft =
               ElectionDraft.create(
-                  parseText(root.getField("title")),
+                  parseText(root.getField("title"), MAXIMUM_TITLE_LENGTH),
                   root.getField("questions").toList(1, AnswerCodec.MAXIMUM_QUESTION_COUNT).stream()
                       .map(ElectionFile::parseQuestion)
                       .toList(),
@@ -128,12 +134,18 @@ public record ElectionFile(ElectionDraft draft, ZoneId openingZone, ZoneId closi
 
   private static Question parseQuestion(Document question) {
     question.requireKnownKeys(List.of("id", "text", "choices"));
-    return new Question(
-        question.getField("id").toText(),
-        parseText(question.getField("text")),
-        question.getField("choices").toList(1, AnswerCodec.MAXIMUM_CHOICE_COUNT).stream()
-            .map(ElectionFile::parseChoice)
-            .toList());
+    String id = question.getField("id").toText();
+    try {
+      return new Question(
+          id,
+          parseText(question.getField("text")),
+          question.getField("choices").toList(1, AnswerCodec.MAXIMUM_CHOICE_COUNT).stream()
+              .map(ElectionFile::parseChoice)
+              .toList());
+    } catch (MalformedDataException exception) {
+      throw new MalformedDataException(
+          "question %s: %s".formatted(id, exception.getMessage()), exception);
+    }
   }
 
   private static Choice parseChoice(Document choice) {
@@ -145,11 +157,24 @@ public record ElectionFile(ElectionDraft draft, ZoneId openingZone, ZoneId closi
   }
 
   private static LocalizedText parseText(Document text) {
+    return parseText(text, LocalizedText.MAXIMUM_LENGTH);
+  }
+
+  private static LocalizedText parseText(Document text, int maximumLength) {
     return text.isText()
-        ? LocalizedText.ofEnglish(text.toText())
+        ? LocalizedText.ofEnglish(parseTranslation(text, maximumLength))
         : LocalizedText.of(
             text.listKeys().stream()
-                .collect(Collectors.toMap(tag -> tag, tag -> text.getField(tag).toText())));
+                .collect(
+                    Collectors.toMap(
+                        tag -> tag, tag -> parseTranslation(text.getField(tag), maximumLength))));
+  }
+
+  /** A tab, which word processors put after a list's number, becomes a space. */
+  private static String parseTranslation(Document value, int maximumLength) {
+    String text = value.toText().replace('\t', ' ');
+    Constraints.requireText(value.getPath(), text, maximumLength);
+    return text;
   }
 
   private static List<Identity> readIdentities(Path electionFile, Document paths) {

@@ -35,7 +35,8 @@ public final class ElectionPreview {
                 .map(ElectionPreview::formatQuestion)
                 .collect(Collectors.joining()),
             formatParticipants(draft.participants()),
-            Coalitions.of(draft.participants()).formatText(),
+            Coalitions.of(draft.participants()).formatText()
+                + SharedOperators.formatText(draft.participants()),
             formatFindings("UNSAFE", SafetyRules.listViolations(draft))
                 + formatFindings("Warning", SafetyRules.listWarnings(draft)))
         .filter(section -> !section.isEmpty())

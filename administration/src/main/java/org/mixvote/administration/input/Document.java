@@ -15,11 +15,14 @@ import java.util.function.Function;
 import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 import org.mixvote.common.MalformedDataException;
+import org.mixvote.election.json.Json;
 
 /** A value in a JSON or TOML file that a user wrote. Every error names the key and its value. */
 public final class Document {
   private static final int MAXIMUM_BYTE_COUNT = 4 << 20;
   private static final Pattern INVISIBLE_CHARACTER = Pattern.compile("[\\p{Z}\\p{Cf}&&[^ ]]");
+  private static final Pattern UNESCAPED_QUOTE =
+      Pattern.compile("[=:]\\h*\"[^\"\\\\]*+\"[\\p{L}\\d]");
 
   private final JsonNode node;
   private final String path;
@@ -52,6 +55,11 @@ public final class Document {
 
   /** Quotes the line, and spells out the invisible characters that word processors insert. */
   private static String describeSyntaxError(JsonProcessingException exception, List<String> lines) {
+    List<String> usedLines = lines.stream().filter(line -> !line.isBlank()).toList();
+    if (usedLines.size() == 1 && !usedLines.getFirst().matches("\\s*[\\[{].*")) {
+      // Such a line may be a passphrase, so neither it nor the parser's message is quoted.
+      return "has one line of other text, expected keys and values";
+    }
     JsonLocation location = exception.getLocation();
     if (location == null || location.getLineNr() < 1 || location.getLineNr() > lines.size()) {
       return exception.getOriginalMessage();
@@ -60,8 +68,11 @@ public final class Document {
         INVISIBLE_CHARACTER
             .matcher("%.120s".formatted(lines.get(location.getLineNr() - 1)))
             .replaceAll(match -> "<" + Character.getName(match.group().codePointAt(0)) + ">");
-    return "line %s: %s, in: %s"
-        .formatted(location.getLineNr(), exception.getOriginalMessage(), line);
+    String cause =
+        UNESCAPED_QUOTE.matcher(lines.get(location.getLineNr() - 1)).find()
+            ? "a text contains a straight quote; write it as \\\" or use typographic quotes"
+            : Json.describeSyntaxError(exception);
+    return "line %s: %s, in: %s".formatted(location.getLineNr(), cause, line);
   }
 
   /** Returns the value of {@code key}, written in any letter case, unless it is absent or null. */
@@ -126,6 +137,11 @@ public final class Document {
   public boolean toBoolean() {
     requireValue(node.isBoolean(), "true or false");
     return node.booleanValue();
+  }
+
+  /** Returns the keys and indexes that lead to this value. */
+  public String getPath() {
+    return path;
   }
 
   public boolean isText() {

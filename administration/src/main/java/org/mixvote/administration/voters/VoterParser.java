@@ -70,7 +70,9 @@ final class VoterParser {
     String suffix = readNamePart(row, VoterField.NAME_SUFFIX);
     warnIfEmpty(FieldName.of(VoterField.FIRST_NAME), firstName, warnings);
     warnIfEmpty(FieldName.of(VoterField.LAST_NAME), lastName, warnings);
-    boolean hasSeparateParts = columns.hasField(FieldName.of(VoterField.LAST_NAME)) && columns.hasField(FieldName.of(VoterField.FIRST_NAME));
+    boolean hasSeparateParts =
+        columns.hasField(FieldName.of(VoterField.LAST_NAME))
+            && columns.hasField(FieldName.of(VoterField.FIRST_NAME));
     boolean isComplete =
         columns.getIndexes(FieldName.of(VoterField.NAME)).size() > 1
             || (hasSeparateParts ? !name.isEmpty() : name.startsWith(firstName + " "));

@@ -4,7 +4,6 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.time.Instant;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -19,6 +18,7 @@ import org.mixvote.administration.draft.ElectionPreview;
 import org.mixvote.administration.draft.SafetyRules;
 import org.mixvote.administration.registrar.RollSigning;
 import org.mixvote.administration.voters.ImportSummary;
+import org.mixvote.cli.CommandClock;
 import org.mixvote.cli.ExitStatus;
 import org.mixvote.cli.OutputFiles;
 import org.mixvote.cli.OutputOptions;
@@ -101,6 +101,7 @@ public final class ElectionCommand {
         description = "An election file, or a draft whose name ends in .json.")
     Path file;
 
+    @Mixin CommandClock time;
     @Mixin OutputOptions output;
 
     @Override
@@ -110,7 +111,7 @@ public final class ElectionCommand {
               ? ElectionFile.from(DraftFile.read(file).election())
               : ElectionFile.read(file);
       ElectionDraft draft = election.draft();
-      SafetyRules.requireFeasible(draft, Instant.now());
+      SafetyRules.requireFeasible(draft, time.getClock().instant());
       output.printResult(
           new TreeMap<>(
               Map.of(
@@ -129,10 +130,12 @@ public final class ElectionCommand {
     @Parameters(paramLabel = "ELECTION_FILE", description = "The election, in TOML.")
     Path electionFile;
 
+    @Mixin CommandClock time;
+
     @Override
     void runStep() throws IOException {
       ElectionFile election = ElectionFile.read(electionFile);
-      SafetyRules.requireFeasible(election.draft(), Instant.now());
+      SafetyRules.requireFeasible(election.draft(), time.getClock().instant());
       DraftFile draft = DraftFile.create(election.draft());
       draft.write(outputFile);
       output.printResult(

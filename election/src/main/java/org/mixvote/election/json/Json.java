@@ -16,6 +16,7 @@ import com.fasterxml.jackson.databind.exc.InvalidNullException;
 import com.fasterxml.jackson.databind.exc.PropertyBindingException;
 import com.fasterxml.jackson.databind.json.JsonMapper;
 import java.io.IOException;
+import java.util.regex.Pattern;
 import org.mixvote.common.MalformedDataException;
 
 /**
@@ -39,6 +40,8 @@ public final class Json {
           .disable(DeserializationFeature.ACCEPT_FLOAT_AS_INT)
           .disable(MapperFeature.ALLOW_COERCION_OF_SCALARS)
           .build();
+  private static final Pattern TRAILING_COMMA_MESSAGE =
+      Pattern.compile("Unexpected character \\('[]}]'.*(field name|expected a (valid )?value)");
 
   private Json() {}
 
@@ -107,7 +110,15 @@ public final class Json {
     }
     return exception.getCause() instanceof RuntimeException cause
         ? String.valueOf(cause.getMessage())
-        : exception.getOriginalMessage();
+        : describeSyntaxError(exception);
+  }
+
+  /** Returns the parser's message, except for a trailing comma, which that does not mention. */
+  public static String describeSyntaxError(JsonProcessingException exception) {
+    String message = exception.getOriginalMessage();
+    return TRAILING_COMMA_MESSAGE.matcher(message).lookingAt()
+        ? "a key or value is missing before a closing bracket; if there is none, remove the comma"
+        : message;
   }
 
   private static String describeLocation(JsonProcessingException exception) {

@@ -19,7 +19,7 @@ public record LocalizedText(@JsonValue SortedMap<String, String> translations) {
   private static final String ENGLISH = "en";
   private static final Pattern LANGUAGE_TAG = Pattern.compile("[a-z]{2,3}(-[A-Za-z0-9]{2,8}){0,3}");
   private static final int MAXIMUM_LANGUAGE_COUNT = 32;
-  private static final int MAXIMUM_LENGTH = 4000;
+  public static final int MAXIMUM_LENGTH = 4000;
 
   public LocalizedText {
     requireRange("translation count", translations.size(), 1, MAXIMUM_LANGUAGE_COUNT);
