@@ -63,6 +63,7 @@ public final class BoardQueries {
                     && absence.refusal().isPresent());
     String path = "/v1/ballots?log_size=" + expectation.getLogSize();
     return runQuery(
+        QueryKind.SUBMISSION,
         endpoint -> endpoint.post(path, entry, MAXIMUM_RESPONSE_BYTE_COUNT, ATTEMPT_TIMEOUT),
         expectation,
         1,
@@ -138,6 +139,7 @@ public final class BoardQueries {
   private CompletableFuture<Answer> fetchAnswer(
       String resourcePath, Expectation expectation, int initialRequestCount, Duration timeout) {
     return runQuery(
+        QueryKind.LOOKUP,
         createLookup(resourcePath, expectation),
         expectation,
         initialRequestCount,
@@ -160,6 +162,7 @@ public final class BoardQueries {
    * At most f replicas can lag behind a checkpoint, so f + 1 such replies start the rollback check.
    */
   private CompletableFuture<Answer> runQuery(
+      QueryKind kind,
       Function<HttpEndpoint, CompletableFuture<Response>> sender,
       Expectation expectation,
       int initialRequestCount,
@@ -177,6 +180,7 @@ public final class BoardQueries {
         };
     CompletableFuture<Answer> answer =
         pool.runQuery(
+            kind,
             sender,
             new AnswerCollector(verifier, expectation, initialRequestCount),
             timeout,

@@ -1,6 +1,7 @@
 package org.mixvote.client.query;
 
 import java.time.Duration;
+import java.util.Comparator;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 import org.mixvote.transport.http.HttpEndpoint;
@@ -10,20 +11,27 @@ import org.mixvote.transport.http.HttpStatusException;
 final class QueryTarget {
   private static final Duration MINIMUM_RETRY_DELAY = Duration.ofMillis(100);
 
-  /** A replica that keeps answering other queries gets this many hedge delays for this one. */
-  private static final int MAXIMUM_HEDGE_DELAY_COUNT = 4;
+  /** The order in which a query tries replicas. */
+  enum Preference {
+    RESPONSIVE,
+    NEUTRAL,
+    SLOW,
+    FAILED
+  }
 
   private final ReplicaLink link;
+  private final Preference preference;
   private int attemptCount;
   private boolean isInFlight;
   private boolean isOverdue;
   private long startTime;
   private long hedgeDelayNanos;
-  private long earliestHedgeTime;
+  private long hedgeTime;
   private long retryTime;
   private @Nullable Throwable lastFailure;
 
-  QueryTarget(ReplicaLink link, long now) {
+  QueryTarget(ReplicaLink link, Preference preference, long now) {
+    this.preference = preference;
     this.link = link;
     this.retryTime = now;
   }
@@ -50,20 +58,18 @@ final class QueryTarget {
   }
 
   long getHedgeTime() {
-    long overdueTime =
-        Math.min(
-            link.getLastReplyTime() + hedgeDelayNanos,
-            startTime + MAXIMUM_HEDGE_DELAY_COUNT * hedgeDelayNanos);
-    return Math.max(earliestHedgeTime, overdueTime);
+    return hedgeTime;
   }
 
   void postponeHedge(long now) {
-    earliestHedgeTime = now + hedgeDelayNanos;
+    hedgeTime = now + hedgeDelayNanos;
   }
 
-  /** Returns a rank that is lowest for untried, healthy replicas. */
-  int getRank(long now) {
-    return 2 * attemptCount + (link.isSuspected(now) ? 1 : 0);
+  /** Orders untried replicas first, and among equally tried ones the healthiest. */
+  static Comparator<QueryTarget> compareAt(long now) {
+    return Comparator.<QueryTarget>comparingInt(target -> target.attemptCount)
+        .thenComparing(
+            target -> target.link.isSuspected(now) ? Preference.FAILED : target.preference);
   }
 
   void beginAttempt(long now, long hedgeDelayNanos) {
@@ -77,19 +83,33 @@ final class QueryTarget {
 
   void markOverdue(long now) {
     isOverdue = true;
-    link.recordFailure(now);
+    link.recordOverdueRequest(now);
   }
 
-  void recordValidReply(long now) {
+  /** Begins an additional attempt, for which the query does not wait, if the replica needs one. */
+  boolean tryBeginProbe(long now, long hedgeDelayNanos) {
+    if (attemptCount > 0 || !link.tryBeginProbe(now)) {
+      return false;
+    }
+    beginAttempt(now, hedgeDelayNanos);
+    isOverdue = true;
+    return true;
+  }
+
+  void recordValidReply(QueryKind kind, long now) {
     isInFlight = false;
     lastFailure = null;
     retryTime = now + MINIMUM_RETRY_DELAY.toNanos();
     link.recordValidReply(now);
+    if (now - startTime < hedgeDelayNanos) {
+      link.recordTimelyReply(kind, startTime);
+    }
   }
 
   void recordFailure(long now, Throwable failure) {
     isInFlight = false;
     lastFailure = failure;
+    link.selectProtocol(failure);
     Optional<HttpStatusException> error =
         failure instanceof HttpStatusException exception
             ? Optional.of(exception)

@@ -3,45 +3,51 @@ package org.mixvote.client.query;
 import io.vertx.core.Vertx;
 import java.net.URI;
 import java.time.Duration;
+import java.util.Comparator;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Semaphore;
-import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.random.RandomGenerator;
 import org.mixvote.common.MalformedDataException;
 import org.mixvote.transport.http.HttpEndpoint;
 import org.mixvote.transport.http.Response;
 
 /** Sends queries to the replicas' public listeners with failover and hedging. Thread-safe. */
 public final class ReplicaPool implements AutoCloseable {
-  private static final long MINIMUM_HEDGE_DELAY_NANOS = Duration.ofMillis(300).toNanos();
-  private static final long MAXIMUM_HEDGE_DELAY_NANOS = Duration.ofSeconds(5).toNanos();
-  private static final int HEDGE_DELAY_PER_MEAN_LATENCY = 3;
-  private static final int LATENCY_SAMPLE_COUNT = 16;
-
   /**
    * When the whole board is slow, every request is overdue, and hedging all would multiply the
    * load.
    */
   private static final int MAXIMUM_HEDGED_QUERY_COUNT = 256;
 
-  private final Vertx vertx;
+  private final QueryClock clock;
+  private final RandomGenerator random;
   private final List<ReplicaLink> links;
-  private final AtomicLong meanLatencyNanos = new AtomicLong(Duration.ofMillis(200).toNanos());
+
+  /** The first lookups also wait for TLS handshakes. */
+  private final HedgeDelay lookupDelay = new HedgeDelay(Duration.ofMillis(400));
+
+  private final HedgeDelay submissionDelay = new HedgeDelay(Duration.ofMillis(200));
   private final Semaphore hedgePermits = new Semaphore(MAXIMUM_HEDGED_QUERY_COUNT);
   private volatile boolean isClosed;
 
   public ReplicaPool(Vertx vertx, List<URI> replicaUrls) {
+    this(vertx, replicaUrls, QueryClock.of(vertx), () -> ThreadLocalRandom.current().nextLong());
+  }
+
+  ReplicaPool(Vertx vertx, List<URI> replicaUrls, QueryClock clock, RandomGenerator random) {
     if (replicaUrls.isEmpty()) {
       throw new MalformedDataException("replicaUrls is empty");
     }
-    this.vertx = vertx;
+    this.clock = clock;
+    this.random = random;
     this.links =
-        replicaUrls.stream()
-            .map(url -> new ReplicaLink(HttpEndpoint.openMultiplexed(vertx, url)))
-            .toList();
+        replicaUrls.stream().map(url -> new ReplicaLink(vertx, url, clock.getNanos())).toList();
   }
 
   /**
@@ -53,7 +59,16 @@ public final class ReplicaPool implements AutoCloseable {
       ReplyCollector<T> collector,
       Duration timeout,
       Consumer<Attempt> attemptListener) {
-    return new ReplicaQuery<>(this, sender, collector, timeout, attemptListener).start();
+    return runQuery(QueryKind.LOOKUP, sender, collector, timeout, attemptListener);
+  }
+
+  <T> CompletableFuture<T> runQuery(
+      QueryKind kind,
+      Function<HttpEndpoint, CompletableFuture<Response>> sender,
+      ReplyCollector<T> collector,
+      Duration timeout,
+      Consumer<Attempt> attemptListener) {
+    return new ReplicaQuery<>(this, kind, sender, collector, timeout, attemptListener).start();
   }
 
   /** Returns the first document at {@code path} that {@code decoder} accepts. */
@@ -69,11 +84,15 @@ public final class ReplicaPool implements AutoCloseable {
   @Override
   public void close() {
     isClosed = true;
-    links.forEach(link -> link.getEndpoint().close());
+    links.forEach(ReplicaLink::close);
   }
 
-  Vertx getVertx() {
-    return vertx;
+  QueryClock getClock() {
+    return clock;
+  }
+
+  RandomGenerator getRandom() {
+    return random;
   }
 
   List<ReplicaLink> getLinks() {
@@ -88,15 +107,23 @@ public final class ReplicaPool implements AutoCloseable {
     return isClosed;
   }
 
-  /** The delay follows the mean latency, so that hedging does not add load to a slow board. */
-  long getHedgeDelayNanos() {
-    return Math.clamp(
-        HEDGE_DELAY_PER_MEAN_LATENCY * meanLatencyNanos.get(),
-        MINIMUM_HEDGE_DELAY_NANOS,
-        MAXIMUM_HEDGE_DELAY_NANOS);
+  HedgeDelay getHedgeDelay(QueryKind kind) {
+    return kind == QueryKind.LOOKUP ? lookupDelay : submissionDelay;
   }
 
-  void recordLatency(long latencyNanos) {
-    meanLatencyNanos.updateAndGet(mean -> mean + (latencyNanos - mean) / LATENCY_SAMPLE_COUNT);
+  /** Returns f, the number of replicas that may be faulty, and at least 1. */
+  int getFaultCount() {
+    return Math.max(1, (links.size() - 1) / 3);
+  }
+
+  /** Returns at most f replicas: avoiding more would overload the rest of a slow board. */
+  List<ReplicaLink> listSlowestLinks() {
+    return links.stream()
+        .map(link -> Map.entry(link, link.getSlowness()))
+        .filter(entry -> entry.getValue() > 0)
+        .sorted(Map.Entry.comparingByValue(Comparator.reverseOrder()))
+        .limit(getFaultCount())
+        .map(Map.Entry::getKey)
+        .toList();
   }
 }

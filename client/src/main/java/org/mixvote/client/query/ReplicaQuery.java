@@ -7,12 +7,11 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ThreadLocalRandom;
-import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
+import org.mixvote.client.query.QueryTarget.Preference;
 import org.mixvote.common.MalformedDataException;
 import org.mixvote.common.VerificationException;
 import org.mixvote.transport.Futures;
@@ -24,7 +23,8 @@ import org.mixvote.transport.http.Response;
  * Keeps as many requests in flight as its collector needs, until a result or the deadline.
  *
  * <p>A failed request is replaced by one to another replica. An overdue request is hedged: it stays
- * open and another is added. Repeated failures and hedges back off exponentially.
+ * open and another is added. Repeated failures, and hedges beyond the first f, back off
+ * exponentially.
  */
 final class ReplicaQuery<T> {
   /** Failures after which the next request is sent without a delay. */
@@ -32,9 +32,9 @@ final class ReplicaQuery<T> {
 
   private static final long INITIAL_BACKOFF_NANOS = Duration.ofMillis(16).toNanos();
   private static final int MAXIMUM_BACKOFF_EXPONENT = 6;
-  private static final int MAXIMUM_HEDGE_EXPONENT = 2;
 
   private final ReplicaPool pool;
+  private final QueryKind kind;
   private final Function<HttpEndpoint, CompletableFuture<Response>> sender;
   private final ReplyCollector<T> collector;
   private final Duration timeout;
@@ -45,33 +45,56 @@ final class ReplicaQuery<T> {
   private int failureCount;
   private int hedgeCount;
   private long backoffEndTime;
-  private long timerId = -1;
+  private Runnable timerCanceller = () -> {};
 
   ReplicaQuery(
       ReplicaPool pool,
+      QueryKind kind,
       Function<HttpEndpoint, CompletableFuture<Response>> sender,
       ReplyCollector<T> collector,
       Duration timeout,
       Consumer<Attempt> attemptListener) {
-    long now = System.nanoTime();
+    long now = pool.getClock().getNanos();
     this.pool = pool;
+    this.kind = kind;
     this.sender = sender;
     this.collector = collector;
     this.timeout = timeout;
     this.attemptListener = attemptListener;
     this.deadline = now + timeout.toNanos();
     this.backoffEndTime = now;
-    pool.getLinks().forEach(link -> targets.add(new QueryTarget(link, now)));
-    Collections.shuffle(targets, ThreadLocalRandom.current());
+    List<ReplicaLink> slowLinks = pool.listSlowestLinks();
+    for (ReplicaLink link : pool.getLinks()) {
+      // Each lookup steers only one submission, so a shared client still spreads its load.
+      Preference preference =
+          kind == QueryKind.SUBMISSION && link.consumeTimelyLookup()
+              ? Preference.RESPONSIVE
+              : Preference.NEUTRAL;
+      targets.add(
+          new QueryTarget(link, slowLinks.contains(link) ? Preference.SLOW : preference, now));
+    }
+    Collections.shuffle(targets, pool.getRandom());
   }
 
   CompletableFuture<T> start() {
     advanceQuery();
+    scheduleProbes().forEach(this::sendRequest);
     return result;
   }
 
+  private synchronized List<QueryTarget> scheduleProbes() {
+    long now = pool.getClock().getNanos();
+    List<QueryTarget> probedTargets = new ArrayList<>();
+    for (QueryTarget target : targets) {
+      if (target.tryBeginProbe(now, pool.getHedgeDelay(kind).getNanos(0))) {
+        probedTargets.add(target);
+      }
+    }
+    return probedTargets;
+  }
+
   private void advanceQuery() {
-    long now = System.nanoTime();
+    long now = pool.getClock().getNanos();
     if (!result.isDone() && (now >= deadline || pool.isClosed())) {
       result.completeExceptionally(createTimeoutException());
     }
@@ -80,7 +103,7 @@ final class ReplicaQuery<T> {
 
   /** Returns the targets to send to now, and sets the timer for the next decision. */
   private synchronized List<QueryTarget> scheduleAttempts(long now) {
-    pool.getVertx().cancelTimer(timerId);
+    timerCanceller.run();
     if (result.isDone()) {
       return List.of();
     }
@@ -92,14 +115,11 @@ final class ReplicaQuery<T> {
         break;
       }
       target.beginAttempt(
-          now, pool.getHedgeDelayNanos() << Math.min(hedgeCount, MAXIMUM_HEDGE_EXPONENT));
+          now, pool.getHedgeDelay(kind).getNanos(hedgeCount + 1 - pool.getFaultCount()));
       selectedTargets.add(target);
     }
     long delayNanos = computeWakeTime(selectedTargets.size() < missingCount) - now;
-    timerId =
-        pool.getVertx()
-            .setTimer(
-                Math.max(0, TimeUnit.NANOSECONDS.toMillis(delayNanos)) + 1, _ -> advanceQuery());
+    timerCanceller = pool.getClock().scheduleTask(delayNanos, this::advanceQuery);
     return List.copyOf(selectedTargets);
   }
 
@@ -131,15 +151,10 @@ final class ReplicaQuery<T> {
   }
 
   private @Nullable QueryTarget selectTarget(long now) {
-    QueryTarget best = null;
-    for (QueryTarget target : targets) {
-      if (!target.isInFlight()
-          && now >= target.getRetryTime()
-          && (best == null || target.getRank(now) < best.getRank(now))) {
-        best = target;
-      }
-    }
-    return best;
+    return targets.stream()
+        .filter(target -> !target.isInFlight() && now >= target.getRetryTime())
+        .min(QueryTarget.compareAt(now))
+        .orElse(null);
   }
 
   private long computeWakeTime(boolean needsMoreRequests) {
@@ -190,12 +205,12 @@ final class ReplicaQuery<T> {
           failure instanceof HttpStatusException error
               ? new Evaluation<>(error.getErrorCode(), collector.acceptError(error))
               : new Evaluation<>("ok", collector.acceptResponse(response));
-      long now = System.nanoTime();
+      long now = pool.getClock().getNanos();
       // The latency of a hedged request says nothing about the replicas that are healthy.
       if (!result.isDone()) {
-        pool.recordLatency(now - target.getStartTime());
+        pool.getHedgeDelay(kind).recordLatency(now - target.getStartTime());
       }
-      target.recordValidReply(now);
+      target.recordValidReply(kind, now);
       return evaluation;
     } catch (HttpStatusException error) {
       return recordFailure(target, error.getErrorCode(), error);
@@ -205,14 +220,14 @@ final class ReplicaQuery<T> {
   }
 
   private Evaluation<T> recordFailure(QueryTarget target, String outcome, Throwable failure) {
-    long now = System.nanoTime();
+    long now = pool.getClock().getNanos();
     target.recordFailure(now, failure);
     failureCount++;
     if (failureCount > IMMEDIATE_RETRY_COUNT) {
       long backoffNanos =
           INITIAL_BACKOFF_NANOS
               << Math.min(failureCount - IMMEDIATE_RETRY_COUNT, MAXIMUM_BACKOFF_EXPONENT);
-      backoffEndTime = now + ThreadLocalRandom.current().nextLong(backoffNanos / 2, backoffNanos);
+      backoffEndTime = now + pool.getRandom().nextLong(backoffNanos / 2, backoffNanos);
     }
     return new Evaluation<>(outcome, Optional.empty());
   }

@@ -1,5 +1,7 @@
 package org.mixvote.transport.http;
 
+import io.netty.handler.codec.http2.Http2Error;
+import io.netty.handler.codec.http2.Http2Exception;
 import io.vertx.core.Closeable;
 import io.vertx.core.Context;
 import io.vertx.core.Future;
@@ -15,9 +17,11 @@ import io.vertx.core.internal.CloseFuture;
 import io.vertx.core.internal.VertxInternal;
 import java.net.URI;
 import java.time.Duration;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.mixvote.common.MalformedDataException;
 
 /**
@@ -123,6 +127,15 @@ public final class HttpEndpoint implements AutoCloseable {
             .setHttp2MultiplexingLimit(maximumRequestCount)
             .setReadIdleTimeout(NODE_KEEP_ALIVE_SECONDS);
     return new HttpEndpoint(vertx, baseUrl, options, 1, NODE_KEEP_ALIVE_SECONDS);
+  }
+
+  /** Tells whether a request failed because the server did not answer in HTTP/2 frames. */
+  public static boolean isHttp2Unsupported(Throwable failure) {
+    return Stream.iterate(failure, Objects::nonNull, Throwable::getCause)
+        .anyMatch(
+            cause ->
+                cause instanceof Http2Exception error
+                    && error.error() == Http2Error.PROTOCOL_ERROR);
   }
 
   private static HttpClientOptions enableHttp2(HttpClientOptions options) {
