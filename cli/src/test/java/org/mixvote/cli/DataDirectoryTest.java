@@ -7,6 +7,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.OffsetDateTime;
+import java.util.Map;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -19,6 +20,8 @@ import org.mixvote.common.Hash;
 import org.mixvote.election.participant.AddressBook;
 import org.mixvote.election.participant.TrusteeId;
 import org.mixvote.election.testing.TestElection;
+import org.mixvote.node.directory.NodeFile;
+import org.mixvote.node.directory.PinnedNode;
 import org.mixvote.rehearsal.cluster.LoopbackPorts;
 import org.mixvote.replica.Replica;
 import org.mixvote.trustee.storage.TrusteeDirectory;
@@ -55,6 +58,70 @@ class DataDirectoryTest {
     new TestElection(4, 1, 11).getRoll().write(directory.resolve("roll.bin"));
     files.initializeNode(REPLICA, restored, "").assertFailure(1, "is not the roll");
     assertThat(restored).doesNotExist();
+  }
+
+  @Test
+  void initOnARehearsalsDirectoryNamesBothElectionsAndDoesNotAdviseAReplacementDisk()
+      throws IOException {
+    files.initializeNode(REPLICA, data, "").assertSuccess();
+    TestElection next = new TestElection(4, 1, 11);
+    OperatorFiles nextFiles =
+        new OperatorFiles(Files.createDirectory(directory.resolve("next")), next);
+    nextFiles.writeFiles(AddressBook.read(files.getAddressesFile()));
+    CommandResult result =
+        nextFiles
+            .initializeNode(REPLICA, data, "")
+            .assertFailure(
+                1,
+                ELECTION.getManifest().getElectionId().toHex(),
+                next.getManifest().getElectionId().toHex());
+    assertThat(result.errors()).doesNotContain("--replacement-disk");
+  }
+
+  @Test
+  void initPinsNoPipe() throws IOException {
+    files.initializeNode(MIXER, data, " --passphrase-file /dev/fd/63").assertSuccess();
+    assertThat(PinnedNode.read(data).files())
+        .containsKey(NodeFile.KEY)
+        .doesNotContainKey(NodeFile.PASSPHRASE);
+    PinnedNode stored =
+        new PinnedNode(
+            1, Hash.compute(), MIXER.role(), 0, Map.of(NodeFile.PASSPHRASE, "/dev/fd/63"));
+    assertThat(stored.toSettings(data, Map.of()).files()).isEmpty();
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "http://127.0.0.1, http://[::1], expected a host name",
+    "\"127.0.0.1, \"::1, [IPv6]:port"
+  })
+  void initExplainsAnUnusableIpv6Address(String text, String replacement, String expectedError)
+      throws IOException {
+    Path file = files.getAddressesFile();
+    Files.writeString(file, Files.readString(file).replace(text, replacement));
+    files.initializeNode(REPLICA, data, "").assertFailure(1, expectedError);
+  }
+
+  @Test
+  void directoryThatHasLostAPinnedFileIsNotBackedUp() throws IOException {
+    files.initializeNode(MIXER, data, "").assertSuccess();
+    Files.delete(data.resolve("pinned/manifest.json"));
+    runCommand("backup --data-directory ? --output-directory ?", data, backup)
+        .assertFailure(1, "pinned/manifest.json");
+    assertThat(backup.resolve("SHA256SUMS")).doesNotExist();
+  }
+
+  @Test
+  void backupWithoutFilesIsNotIntact() throws IOException {
+    files.initializeNode(MIXER, data, "").assertSuccess();
+    runCommand("backup --data-directory ? --output-directory ?", data, backup).assertSuccess();
+    Path summary = backup.resolve("backup.json");
+    Files.writeString(
+        summary, Files.readString(summary).replaceFirst("(file_count\" *: *)2", "$10"));
+    Files.writeString(
+        backup.resolve("SHA256SUMS"),
+        Hash.compute(Files.readAllBytes(summary)).toHex() + "  backup.json\n");
+    runCommand("restore --backup ? --check-only", backup).assertFailure(1, "pinned/node.json");
   }
 
   @Test

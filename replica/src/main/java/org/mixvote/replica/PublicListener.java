@@ -6,6 +6,8 @@ import java.io.IOException;
 import java.io.InterruptedIOException;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.Collection;
+import java.util.List;
 import java.util.Optional;
 import org.mixvote.election.participant.Address;
 import org.mixvote.replica.api.ReplicaApi;
@@ -13,22 +15,34 @@ import org.mixvote.transport.Futures;
 import org.mixvote.transport.http.HttpListener;
 import org.mixvote.transport.http.ListenerLimits;
 import org.mixvote.trustee.node.ReloadedValue;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** The listener for voters and auditors. It follows a renewed certificate without a restart. */
 final class PublicListener implements AutoCloseable {
+  private static final Logger LOGGER = LoggerFactory.getLogger(PublicListener.class);
   private static final Duration DRAIN_TIMEOUT = Duration.ofSeconds(10);
 
   private final HttpListener listener;
   private final Optional<ReloadedValue<PublicCertificate.Content>> certificate;
 
+  private final CertificateValidator validator;
+
   private PublicListener(
-      HttpListener listener, Optional<ReloadedValue<PublicCertificate.Content>> certificate) {
+      HttpListener listener,
+      Optional<ReloadedValue<PublicCertificate.Content>> certificate,
+      CertificateValidator validator) {
+    this.validator = validator;
     this.listener = listener;
     this.certificate = certificate;
   }
 
   static PublicListener start(
-      Vertx vertx, Address address, Optional<PublicCertificate> files, ReplicaApi api)
+      Vertx vertx,
+      Address address,
+      Optional<PublicCertificate> files,
+      CertificateValidator validator,
+      ReplicaApi api)
       throws IOException {
     HttpServerOptions options =
         new HttpServerOptions().setHost(address.host()).setPort(address.port());
@@ -44,14 +58,32 @@ final class PublicListener implements AutoCloseable {
         Futures.await(
             HttpListener.start(vertx, options, api.getPublicRouter(), ListenerLimits.PUBLIC));
     certificate.ifPresent(
-        value -> value.startPolling(renewed -> listener.replaceCertificate(renewed.toOptions())));
+        value ->
+            value.startPolling(
+                renewed -> {
+                  validator.requireNoNewDefect(
+                      value.getValue().certificates(), renewed.certificates());
+                  listener.replaceCertificate(renewed.toOptions());
+                }));
     api.addCounter("open_connections", listener::getOpenConnectionCount);
     api.addCounter("refused_connections", listener::getRefusedConnectionCount);
-    return new PublicListener(listener, certificate);
+    PublicListener started = new PublicListener(listener, certificate, validator);
+    started
+        .listCertificateDefects()
+        .forEach(defect -> LOGGER.warn("clients may refuse the certificate: {}", defect));
+    return started;
+  }
+
+  /** Returns the present defects of the certificate in use. */
+  Collection<String> listCertificateDefects() {
+    return certificate
+        .map(value -> validator.findDefects(value.getValue().certificates()).values())
+        .orElse(List.of());
   }
 
   Optional<Instant> findCertificateExpiry() {
-    return certificate.map(value -> value.getValue().certificate().getNotAfter().toInstant());
+    return certificate.map(
+        value -> value.getValue().certificates().getFirst().getNotAfter().toInstant());
   }
 
   boolean isCertificateStale() {

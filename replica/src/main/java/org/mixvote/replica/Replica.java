@@ -37,6 +37,7 @@ import org.mixvote.replica.duty.ReplicaDuties;
 import org.mixvote.replica.status.StatusReporter;
 import org.mixvote.replica.status.TurnoutHistory;
 import org.mixvote.transport.VertxFactory;
+import org.mixvote.transport.http.CertificateAuthorities;
 import org.mixvote.transport.http.HttpListener;
 import org.mixvote.transport.http.ListenerLimits;
 import org.mixvote.trustee.node.NodeMonitor;
@@ -175,7 +176,7 @@ public final class Replica implements AutoCloseable {
     addRoutes(api, data, state);
     data.getRelay().addRoutes(api.getNodeRouter(), decorator.trustee().relay());
     decorator.nodeRoutes().accept(api.getNodeRouter());
-    PublicListener listener = startPublicListener(vertx, api);
+    PublicListener listener = startPublicListener(vertx, api, clock);
     startNodeListener(vertx, api);
 
     LocalBoard localBoard =
@@ -218,7 +219,7 @@ public final class Replica implements AutoCloseable {
                 timeouts.clockSkewMs(),
                 timeouts.tickIntervalMs()),
             clock,
-            convertAddress(configuration.getOwnAddresses().consensus()),
+            convertAddress(configuration.getOwnAddresses().getConsensusListener()),
             index ->
                 convertAddress(
                     configuration.addresses().getAddressBook().replicas().get(index).consensus()));
@@ -254,12 +255,17 @@ public final class Replica implements AutoCloseable {
     return api;
   }
 
-  private PublicListener startPublicListener(Vertx vertx, ReplicaApi api) throws IOException {
+  private PublicListener startPublicListener(Vertx vertx, ReplicaApi api, Clock clock)
+      throws IOException {
     PublicListener listener =
         PublicListener.start(
             vertx,
             configuration.getOwnAddresses().publicListener(),
             configuration.publicCertificate(),
+            new CertificateValidator(
+                () -> configuration.getOwnAddresses().publicUrl(),
+                CertificateAuthorities::listTrustedIssuers,
+                clock),
             api);
     resources.addResource(listener);
     publicListener = listener;
@@ -268,7 +274,11 @@ public final class Replica implements AutoCloseable {
   }
 
   private void startNodeListener(Vertx vertx, ReplicaApi api) throws IOException {
-    Address address = configuration.getOwnAddresses().node();
+    Address address =
+        configuration
+            .addresses()
+            .getAddressBook()
+            .getNodeListener(manifest.requireTrustee(configuration.key()));
     HttpListener listener =
         TrusteeNode.startNodeListener(
             vertx, manifest, configuration.key(), address, api.getNodeRouter());

@@ -86,6 +86,10 @@ public final class ReplicaAdmin implements AdminExtension {
         "certificate_stale",
         "Whether the certificate files' current content was refused.",
         publicListener.isCertificateStale());
+    metrics.addFlag(
+        "certificate_invalid",
+        "Whether a client would refuse the certificate in use.",
+        !publicListener.listCertificateDefects().isEmpty());
     publicListener
         .findCertificateExpiry()
         .ifPresent(

@@ -63,7 +63,7 @@ class ReplicaClusterTest {
   @Test
   void rejoiningReplicaAnswersOnlyStatusOverTheOperatorsCertificate() throws Exception {
     try (LocalElection local = new LocalElection(directory, 4)) {
-      PublicCertificate certificate = TestCertificates.createCertificate(directory, "EC");
+      PublicCertificate certificate = TestCertificates.createCertificate(directory);
       local.startReplica(0, Optional.of(certificate));
       URI url = URI.create("https://127.0.0.1:" + local.openEndpoint(0).getBaseUrl().getPort());
       for (HttpVersion version : List.of(HttpVersion.HTTP_2, HttpVersion.HTTP_1_1)) {

@@ -68,14 +68,26 @@ class ReplicaReloadTest {
   }
 
   @Test
-  void renewedCertificateTakesEffectOnlyWithItsKey() throws Exception {
-    PublicCertificate current = TestCertificates.createCertificate(directory, "EC");
-    PublicCertificate renewed = TestCertificates.createCertificate(directory, "EC");
+  void renewedCertificateTakesEffectOnlyWithItsKeyAndHostName() throws Exception {
+    PublicCertificate current = TestCertificates.createCertificate(directory);
+    PublicCertificate renewed = TestCertificates.createCertificate(directory);
     Path previousChain = Files.copy(current.certificateChainFile(), directory.resolve("previous"));
     try (LocalElection local = new LocalElection(directory, 1)) {
       local.moveReplica(0);
       local.startReplica(0, Optional.of(current));
       waitForMetric(local, "mixvote_certificate_expiry_time_seconds ");
+
+      PublicCertificate misnamed =
+          TestCertificates.writeFiles(
+              directory, TestCertificates.issueCertificate("other.example.org", 2000, 9999, null));
+      Files.copy(
+          misnamed.privateKeyFile(), current.privateKeyFile(), StandardCopyOption.REPLACE_EXISTING);
+      Files.copy(
+          misnamed.certificateChainFile(),
+          current.certificateChainFile(),
+          StandardCopyOption.REPLACE_EXISTING);
+      waitForMetric(local, "mixvote_certificate_stale 1");
+      assertThat(fetchStatus(local, previousChain).replica().index()).isZero();
 
       Files.copy(
           renewed.certificateChainFile(),

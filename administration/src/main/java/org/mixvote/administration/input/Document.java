@@ -24,6 +24,8 @@ public final class Document {
   private static final Pattern UNESCAPED_QUOTE =
       Pattern.compile("[=:]\\h*\"[^\"\\\\]*+\"[\\p{L}\\d]");
 
+  private static final Pattern ASSIGNMENT = Pattern.compile("^\\s*[a-z_]+\\s*=\\s*[^=\\s]");
+
   private final JsonNode node;
   private final String path;
 
@@ -53,7 +55,10 @@ public final class Document {
         });
   }
 
-  /** Quotes the line, and spells out the invisible characters that word processors insert. */
+  /**
+   * Quotes the line, and spells out the invisible characters that word processors insert. A file
+   * without several assignments is not quoted: it may be a secret that was named by mistake.
+   */
   private static String describeSyntaxError(JsonProcessingException exception, List<String> lines) {
     List<String> usedLines = lines.stream().filter(line -> !line.isBlank()).toList();
     if (usedLines.size() == 1 && !usedLines.getFirst().matches("\\s*[\\[{].*")) {
@@ -62,7 +67,10 @@ public final class Document {
     }
     JsonLocation location = exception.getLocation();
     if (location == null || location.getLineNr() < 1 || location.getLineNr() > lines.size()) {
-      return exception.getOriginalMessage();
+      return Json.describeSyntaxError(exception);
+    }
+    if (lines.stream().filter(ASSIGNMENT.asPredicate()).count() < 2) {
+      return "line %s: %s".formatted(location.getLineNr(), Json.describeSyntaxError(exception));
     }
     String line =
         INVISIBLE_CHARACTER
@@ -71,7 +79,7 @@ public final class Document {
     String cause =
         UNESCAPED_QUOTE.matcher(lines.get(location.getLineNr() - 1)).find()
             ? "a text contains a straight quote; write it as \\\" or use typographic quotes"
-            : Json.describeSyntaxError(exception);
+            : exception.getOriginalMessage();
     return "line %s: %s, in: %s".formatted(location.getLineNr(), cause, line);
   }
 
@@ -100,6 +108,11 @@ public final class Document {
 
   /** Refuses other keys, so that a misspelled setting does not silently get its default. */
   public void requireKnownKeys(List<String> knownKeys) {
+    if (path.isEmpty()
+        && !listKeys().isEmpty()
+        && knownKeys.stream().allMatch(key -> findField(key).isEmpty())) {
+      throw new MalformedDataException("has none of the keys " + knownKeys);
+    }
     for (String key : listKeys()) {
       if (knownKeys.stream().noneMatch(key::equalsIgnoreCase)) {
         throw new MalformedDataException(

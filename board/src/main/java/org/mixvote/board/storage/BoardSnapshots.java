@@ -4,6 +4,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
+import org.mixvote.common.Directories;
 
 /**
  * Operations on the directories of boards that are not running. Damage is reported, not repaired.
@@ -29,6 +30,18 @@ public final class BoardSnapshots {
         Database database = Database.open(directory.getDatabasePath())) {
       database.verifyChecksums();
       return new StoredLog(database).getSize();
+    }
+  }
+
+  /**
+   * Loads the database's native library below {@code parentDirectory}, as a starting board does.
+   */
+  public static void checkNativeLibrary(Path parentDirectory) throws IOException {
+    Path directory = Files.createTempDirectory(parentDirectory, "native");
+    try {
+      BoardDirectory.lockDirectory(directory).close();
+    } finally {
+      Directories.deleteDirectory(directory);
     }
   }
 

@@ -3,6 +3,7 @@ package org.mixvote.cli.backup;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.concurrent.Callable;
+import org.mixvote.cli.CommandClock;
 import org.mixvote.cli.ExitStatus;
 import org.mixvote.cli.OutputOptions;
 import org.mixvote.node.backup.BackupSummary;
@@ -36,10 +37,12 @@ public final class BackupCommand implements Callable<Integer> {
   boolean isLogOnly;
 
   @Mixin OutputOptions output;
+  @Mixin CommandClock time;
 
   @Override
   public Integer call() throws IOException {
-    BackupSummary summary = BackupWriter.writeBackup(dataDirectory, outputDirectory, !isLogOnly);
+    BackupSummary summary =
+        BackupWriter.writeBackup(dataDirectory, outputDirectory, !isLogOnly, time.getClock());
     output.printResult(
         summary, "Backed up %s.\nThe key file is not included.".formatted(summary.toText()));
     return ExitStatus.SUCCESS;

@@ -48,7 +48,8 @@ public final class ReplicaCommand {
 
     @Option(
         names = "--replacement-disk",
-        description = "Required if this replica has ever run: it then catches up before it votes.")
+        description =
+            "Give it exactly if this replica has run in this election. It then votes only after a working board has admitted it.")
     boolean isReplacementDisk;
 
     @Mixin OutputOptions output;
@@ -65,6 +66,10 @@ public final class ReplicaCommand {
               : NodeInitializer.initializeReplica(
                   settings, manifest, key, time.getClock().instant());
       options.node.printPinnedElection(output, manifest, self);
+      if (isReplacementDisk) {
+        output.printProgress(
+            "With a replacement disk, this replica cannot help to start the board. If it has never run in this election, repeat 'init' on an empty directory without --replacement-disk.");
+      }
       return ExitStatus.SUCCESS;
     }
   }

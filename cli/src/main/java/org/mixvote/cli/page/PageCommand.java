@@ -1,22 +1,18 @@
 package org.mixvote.cli.page;
 
-import io.vertx.core.Vertx;
 import java.io.IOException;
-import java.net.URI;
-import java.time.Duration;
 import java.util.Map;
+import java.util.TreeMap;
 import java.util.concurrent.Callable;
+import org.jspecify.annotations.Nullable;
 import org.mixvote.cli.BoardOptions;
 import org.mixvote.cli.ExitStatus;
 import org.mixvote.cli.OutputOptions;
 import org.mixvote.common.Hash;
-import org.mixvote.common.VerificationException;
-import org.mixvote.replica.page.VotingPage;
-import org.mixvote.transport.Futures;
-import org.mixvote.transport.VertxFactory;
-import org.mixvote.transport.http.HttpEndpoint;
+import org.mixvote.node.ServedPage;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
 /** Publishes and checks the hash of the voting page. */
@@ -43,10 +39,15 @@ public final class PageCommand {
       name = "verify",
       description = "Compare the page that a host serves with the local bundle.")
   static final class Verify implements Callable<Integer> {
-    private static final Duration TIMEOUT = Duration.ofSeconds(30);
 
     @Parameters(paramLabel = "URL", description = "The address that voters open.")
     String url;
+
+    @Option(
+        names = "--election-id",
+        paramLabel = "HEX",
+        description = "Require that the host's election.json names this election.")
+    @Nullable Hash electionId;
 
     @Mixin VotingPageOption page;
     @Mixin OutputOptions output;
@@ -54,28 +55,18 @@ public final class PageCommand {
     @Override
     public Integer call() throws IOException {
       Hash expectedHash = page.readPage().computeHash();
-      Hash servedHash = Hash.compute(fetchPage(BoardOptions.parseUrl(url)));
-      if (!servedHash.equals(expectedHash)) {
-        throw new VerificationException(
-            "page.hash",
-            "the host serves a page with hash %s, expected %s".formatted(servedHash, expectedHash));
+      ServedPage served = ServedPage.fetchPage(BoardOptions.parseUrl(url));
+      served.requireHash(expectedHash);
+      if (electionId != null) {
+        served.requireElection(electionId);
       }
+      Map<String, String> result = new TreeMap<>(Map.of("hash", expectedHash.toHex()));
+      served.electionId().ifPresent(id -> result.put("election_id", id.toHex()));
       output.printResult(
-          Map.of("hash", servedHash.toHex()), "The host serves the expected page: " + servedHash);
+          result,
+          "The host serves the expected page: %s\nIt serves %s."
+              .formatted(expectedHash, served.describeElection()));
       return ExitStatus.SUCCESS;
-    }
-
-    private static byte[] fetchPage(URI pageUrl) throws IOException {
-      URI origin = URI.create(pageUrl.getScheme() + "://" + pageUrl.getRawAuthority());
-      String path = pageUrl.getRawPath().isEmpty() ? "/" : pageUrl.getRawPath();
-      String query = pageUrl.getRawQuery() == null ? "" : "?" + pageUrl.getRawQuery();
-      Vertx vertx = VertxFactory.createVertx(1);
-      try (HttpEndpoint host = HttpEndpoint.open(vertx, origin)) {
-        return Futures.await(host.get(path + query, VotingPage.MAXIMUM_BYTE_COUNT, TIMEOUT))
-            .getBody();
-      } finally {
-        vertx.close();
-      }
     }
   }
 }

@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.core.JsonLocation;
+import com.fasterxml.jackson.core.JsonParseException;
 import com.fasterxml.jackson.core.JsonProcessingException;
 import com.fasterxml.jackson.core.StreamReadFeature;
 import com.fasterxml.jackson.databind.DeserializationFeature;
@@ -78,6 +79,15 @@ public final class Json {
     }
   }
 
+  /** Describes a parser's failure without quoting its input, which may be secret. */
+  public static String describeSyntaxError(JsonProcessingException exception) {
+    String message = exception.getOriginalMessage();
+    if (TRAILING_COMMA_MESSAGE.matcher(message).lookingAt()) {
+      return "a key or value is missing before a closing bracket; if there is none, remove the comma";
+    }
+    return message.startsWith("Duplicate field") ? message : "invalid syntax";
+  }
+
   private static String writeText(ObjectWriter writer, Object value) {
     try {
       return writer.writeValueAsString(value);
@@ -94,14 +104,28 @@ public final class Json {
       }
       return value;
     } catch (JsonProcessingException exception) {
-      throw new MalformedDataException(
-          describeReason(exception) + describeLocation(exception), exception);
+      throw new MalformedDataException(describeReason(exception) + describeLocation(exception));
     } catch (IOException exception) {
-      throw new MalformedDataException("invalid text encoding: " + exception, exception);
+      throw new MalformedDataException("invalid text encoding");
     }
   }
 
+  /**
+   * Quotes a value only under a known key. Jackson's other messages, and so the causes, quote text
+   * that may be a secret file's, which a user has named by mistake.
+   */
   private static String describeReason(JsonProcessingException exception) {
+    if (exception.getCause() instanceof JsonParseException syntaxError) {
+      return describeReason(syntaxError);
+    }
+    if (exception instanceof JsonParseException) {
+      return describeSyntaxError(exception);
+    }
+    if (!(exception instanceof JsonMappingException mapping) || mapping.getPath().isEmpty()) {
+      return exception.getCause() instanceof RuntimeException refusal
+          ? String.valueOf(refusal.getMessage())
+          : "expected one JSON object";
+    }
     if (exception instanceof InvalidNullException missing) {
       return "missing value for key " + missing.getPropertyName();
     }
@@ -110,15 +134,7 @@ public final class Json {
     }
     return exception.getCause() instanceof RuntimeException cause
         ? String.valueOf(cause.getMessage())
-        : describeSyntaxError(exception);
-  }
-
-  /** Returns the parser's message, except for a trailing comma, which that does not mention. */
-  public static String describeSyntaxError(JsonProcessingException exception) {
-    String message = exception.getOriginalMessage();
-    return TRAILING_COMMA_MESSAGE.matcher(message).lookingAt()
-        ? "a key or value is missing before a closing bracket; if there is none, remove the comma"
-        : message;
+        : exception.getOriginalMessage();
   }
 
   private static String describeLocation(JsonProcessingException exception) {

@@ -7,6 +7,7 @@ import com.fasterxml.jackson.annotation.JsonCreator;
 import com.fasterxml.jackson.annotation.JsonValue;
 import java.net.URI;
 import java.net.URISyntaxException;
+import org.jspecify.annotations.Nullable;
 import org.mixvote.common.MalformedDataException;
 
 /** An unresolved TCP endpoint, written {@code host:port} or {@code [IPv6]:port}. */
@@ -20,7 +21,7 @@ public record Address(String host, int port) {
 
   @JsonCreator(mode = JsonCreator.Mode.DELEGATING)
   public static Address parse(String text) {
-    String error = "address is '" + text + "', expected host:port";
+    String error = "address is '" + text + "', expected host:port or [IPv6]:port";
     try {
       URI uri = new URI("tcp://" + text).parseServerAuthority();
       if (!text.equals(uri.getHost() + ":" + uri.getPort())) {
@@ -30,6 +31,13 @@ public record Address(String host, int port) {
     } catch (URISyntaxException exception) {
       throw new MalformedDataException(error, exception);
     }
+  }
+
+  /**
+   * Returns the address that serves this one on {@code bindHost}, or on its own host by default.
+   */
+  public Address toListener(@Nullable String bindHost) {
+    return bindHost == null ? this : new Address(bindHost, port);
   }
 
   @JsonValue

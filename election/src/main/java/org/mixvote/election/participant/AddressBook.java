@@ -55,10 +55,10 @@ public record AddressBook(List<ReplicaAddresses> replicas, List<MixerAddresses> 
 
   /** Returns every address that {@code trustee} binds. */
   public List<Address> getListeners(TrusteeId trustee) {
-    List<Address> listeners = new ArrayList<>(List.of(getNodeAddress(trustee)));
+    List<Address> listeners = new ArrayList<>(List.of(getNodeListener(trustee)));
     if (!trustee.isMixer()) {
       ReplicaAddresses replica = replicas.get(trustee.index());
-      listeners.addAll(List.of(replica.consensus(), replica.publicListener()));
+      listeners.addAll(List.of(replica.getConsensusListener(), replica.publicListener()));
     }
     findAdminAddress(trustee).ifPresent(listeners::add);
     return List.copyOf(listeners);
@@ -73,6 +73,14 @@ public record AddressBook(List<ReplicaAddresses> replicas, List<MixerAddresses> 
     return trustee.isMixer()
         ? mixers.get(trustee.index()).node()
         : replicas.get(trustee.index()).node();
+  }
+
+  /** Returns the local address that {@code trustee} binds for its node listener. */
+  public Address getNodeListener(TrusteeId trustee) {
+    int index = trustee.index();
+    return getNodeAddress(trustee)
+        .toListener(
+            trustee.isMixer() ? mixers.get(index).bindHost() : replicas.get(index).bindHost());
   }
 
   /** Requires one entry for each of the manifest's nodes. */

@@ -7,5 +7,10 @@ import org.jspecify.annotations.Nullable;
  *
  * @param node the endpoint for other trustees
  * @param admin the loopback endpoint for the operator, if any
+ * @param bindHost the local host of {@code node}, if it is not its own
  */
-public record MixerAddresses(Address node, @Nullable Address admin) {}
+public record MixerAddresses(Address node, @Nullable Address admin, @Nullable String bindHost) {
+  public MixerAddresses(Address node, @Nullable Address admin) {
+    this(node, admin, null);
+  }
+}

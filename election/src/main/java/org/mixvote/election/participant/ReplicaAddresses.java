@@ -12,18 +12,33 @@ import org.mixvote.common.MalformedDataException;
  * @param node the endpoint for trustees
  * @param consensus the endpoint for the other replicas
  * @param admin the loopback endpoint for the operator, if any
+ * @param bindHost the local host of {@code node} and {@code consensus}, if it is not their own
  */
 public record ReplicaAddresses(
     URI publicUrl,
     Address publicListener,
     Address node,
     Address consensus,
-    @Nullable Address admin) {
+    @Nullable Address admin,
+    @Nullable String bindHost) {
+  public ReplicaAddresses(
+      URI publicUrl,
+      Address publicListener,
+      Address node,
+      Address consensus,
+      @Nullable Address admin) {
+    this(publicUrl, publicListener, node, consensus, admin, null);
+  }
+
   public ReplicaAddresses {
     boolean isHttp = "http".equals(publicUrl.getScheme()) || "https".equals(publicUrl.getScheme());
     if (!isHttp || publicUrl.getHost() == null) {
       throw new MalformedDataException(
           "public_url is '" + publicUrl + "', expected an http or https URL with a host");
     }
+  }
+
+  public Address getConsensusListener() {
+    return consensus.toListener(bindHost);
   }
 }

@@ -41,6 +41,10 @@ public final class BackupReader {
           "the backup is damaged: %s lists %s files, expected %s"
               .formatted(Checksums.FILE_NAME, dataPaths.size(), summary.fileCount()));
     }
+    if (!dataPaths.contains(PinnedNode.DOCUMENT_PATH)) {
+      throw new VerificationException(
+          "backup.content", "the backup is incomplete: it lacks " + PinnedNode.DOCUMENT_PATH);
+    }
   }
 
   public BackupSummary getSummary() {

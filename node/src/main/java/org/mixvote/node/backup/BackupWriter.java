@@ -4,9 +4,11 @@ import java.io.IOException;
 import java.nio.channels.FileChannel;
 import java.nio.file.FileAlreadyExistsException;
 import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.nio.file.attribute.UserPrincipal;
+import java.time.Clock;
 import java.time.Duration;
 import java.util.Map;
 import java.util.Objects;
@@ -38,9 +40,11 @@ public final class BackupWriter {
   private final PinnedNode node;
   private final boolean includesBlobs;
   private final Map<String, Path> sourcesByPath = new TreeMap<>();
+  private final Clock clock;
   private long byteCount;
 
-  private BackupWriter(Path dataDirectory, PinnedNode node, boolean includesBlobs) {
+  private BackupWriter(Path dataDirectory, PinnedNode node, boolean includesBlobs, Clock clock) {
+    this.clock = clock;
     this.dataDirectory = dataDirectory;
     this.node = node;
     this.includesBlobs = includesBlobs;
@@ -48,13 +52,14 @@ public final class BackupWriter {
 
   /** Writes a backup, which is complete once it has its checksums file. */
   public static BackupSummary writeBackup(
-      Path dataDirectory, Path outputDirectory, boolean includesBlobs) throws IOException {
+      Path dataDirectory, Path outputDirectory, boolean includesBlobs, Clock clock)
+      throws IOException {
     PinnedNode node = PinnedNode.read(dataDirectory);
     if (Files.exists(outputDirectory) && !Directories.isEmptyDirectory(outputDirectory)) {
       throw new FileAlreadyExistsException(outputDirectory.toString());
     }
     boolean isMixer = node.toTrustee().isMixer();
-    BackupWriter writer = new BackupWriter(dataDirectory, node, includesBlobs && !isMixer);
+    BackupWriter writer = new BackupWriter(dataDirectory, node, includesBlobs && !isMixer, clock);
     writer.addFiles(dataDirectory.resolve(PinnedNode.DIRECTORY_NAME));
     for (String name : TrusteeDirectory.DURABLE_NAMES) {
       writer.addFiles(
@@ -128,6 +133,18 @@ public final class BackupWriter {
     return logSize;
   }
 
+  /** A listing skips what has vanished, so it cannot tell that the directory is being deleted. */
+  private void requirePinnedFiles() throws IOException {
+    for (String path : node.listStoredPaths()) {
+      if (!sourcesByPath.containsKey(path) || !Files.exists(dataDirectory.resolve(path))) {
+        throw new NoSuchFileException(
+            dataDirectory.resolve(path).toString(),
+            null,
+            "is missing, so the backup would be incomplete");
+      }
+    }
+  }
+
   private void addFiles(Path root) throws IOException {
     addFiles(root, root);
   }
@@ -150,7 +167,7 @@ public final class BackupWriter {
             node.electionId().toHex(),
             node.role(),
             node.index(),
-            System.currentTimeMillis(),
+            clock.millis(),
             logSize,
             includesBlobs,
             sourcesByPath.size(),
@@ -163,6 +180,7 @@ public final class BackupWriter {
                 Checksums.copyFile(
                     Objects.requireNonNull(sourcesByPath.get(path)),
                     outputDirectory.resolve(path)));
+    requirePinnedFiles();
     byte[] summaryBytes = Json.encodePretty(summary);
     DurableFiles.writeFile(outputDirectory.resolve(BackupSummary.FILE_NAME), summaryBytes);
     checksums.withFile(BackupSummary.FILE_NAME, Hash.compute(summaryBytes)).write(outputDirectory);

@@ -28,6 +28,11 @@ public enum NodeFile {
     return optionName;
   }
 
+  /** Tells whether this is a secret that the operator may supply through a pipe at every start. */
+  boolean isSuppliedAtStart() {
+    return this == KEY || this == PASSPHRASE;
+  }
+
   /** Returns the name of the pinned copy. Secret files and files that may change are not copied. */
   Optional<String> findCopyName() {
     return Optional.ofNullable(copyName);

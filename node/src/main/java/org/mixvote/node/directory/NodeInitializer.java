@@ -1,9 +1,11 @@
 package org.mixvote.node.directory;
 
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Instant;
 import org.mixvote.board.storage.BoardSnapshots;
+import org.mixvote.common.MalformedDataException;
 import org.mixvote.common.VerificationException;
 import org.mixvote.election.manifest.Manifest;
 import org.mixvote.election.manifest.Roll;
@@ -18,6 +20,7 @@ public final class NodeInitializer {
   /** Pins the election of a replica that has never run in it, and creates its board. */
   public static TrusteeId initializeReplica(
       NodeSettings settings, Manifest manifest, KeyFile key, Instant now) throws IOException {
+    PinnedNode.requireSameOwner(settings, manifest.requireTrustee(key));
     requireNewBoard(settings.dataDirectory(), manifest, now);
     TrusteeId self = pinElection(settings, manifest, key);
     Replica.initialize(settings.dataDirectory(), manifest, key);
@@ -28,6 +31,15 @@ public final class NodeInitializer {
   public static TrusteeId pinElection(NodeSettings settings, Manifest manifest, KeyFile key)
       throws IOException {
     TrusteeId self = manifest.requireTrustee(key);
+    settings.files().forEach(NodeInitializer::requireRereadableFile);
+    checkFiles(settings, manifest, self);
+    PinnedNode.pinNode(settings, self);
+    return self;
+  }
+
+  /** Reads every file but the key as {@code run} does. */
+  public static void checkFiles(NodeSettings settings, Manifest manifest, TrusteeId self)
+      throws IOException {
     settings.readAddresses(manifest);
     Path rollFile = self.isMixer() ? null : settings.requireFile(NodeFile.ROLL);
     if (rollFile != null
@@ -37,10 +49,19 @@ public final class NodeInitializer {
     }
     settings.readVotingPage();
     if (settings.findCertificate().isPresent()) {
-      settings.findCertificate().get().readCertificate();
+      settings.findCertificate().get().readChain();
     }
-    PinnedNode.pinNode(settings, self);
-    return self;
+  }
+
+  private static void requireRereadableFile(NodeFile kind, Path file) {
+    if (!kind.isSuppliedAtStart()
+        && Files.exists(file)
+        && !Files.isDirectory(file)
+        && !PinnedNode.isRereadable(file)) {
+      throw new MalformedDataException(
+          "%s is the pipe or device %s, expected a regular file"
+              .formatted(kind.getOptionName(), file));
+    }
   }
 
   private static void requireNewBoard(Path dataDirectory, Manifest manifest, Instant now)
@@ -48,7 +69,7 @@ public final class NodeInitializer {
     if (BoardSnapshots.hasDatabase(Replica.getBoardDirectory(dataDirectory))) {
       throw new IOException(
           dataDirectory
-              + " already holds a board; --replacement-disk pins the files again and keeps it");
+              + " already holds a board. If it is this election's, --replacement-disk pins the files again and keeps it; another election needs an empty directory");
     }
     // A fork of a board that has shuffled would make trustees reuse their secrets.
     if (!now.isBefore(manifest.getClosingTime().toInstant())) {

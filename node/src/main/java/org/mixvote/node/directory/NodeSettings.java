@@ -9,6 +9,8 @@ import org.mixvote.election.json.DocumentFiles;
 import org.mixvote.election.manifest.Manifest;
 import org.mixvote.election.participant.AddressBook;
 import org.mixvote.election.participant.KeyFile;
+import org.mixvote.election.participant.TrusteeId;
+import org.mixvote.node.ListenerAddresses;
 import org.mixvote.replica.PublicCertificate;
 import org.mixvote.replica.page.VotingPage;
 import org.mixvote.trustee.node.AddressesFile;
@@ -46,8 +48,9 @@ public record NodeSettings(Path dataDirectory, Hash electionId, Map<NodeFile, Pa
   }
 
   public AddressesFile watchAddresses(Manifest manifest, KeyFile key) throws IOException {
-    return AddressesFile.watchFile(
-        requireFile(NodeFile.ADDRESSES), manifest, manifest.requireTrustee(key));
+    TrusteeId self = manifest.requireTrustee(key);
+    new ListenerAddresses(readAddresses(manifest), self).requireReachableListeners();
+    return AddressesFile.watchFile(requireFile(NodeFile.ADDRESSES), manifest, self);
   }
 
   public Path requireFile(NodeFile kind) {

@@ -6,9 +6,11 @@ import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.util.Collections;
 import java.util.EnumMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
+import java.util.stream.Stream;
 import org.mixvote.common.DurableFiles;
 import org.mixvote.common.Hash;
 import org.mixvote.common.MalformedDataException;
@@ -25,6 +27,8 @@ import org.mixvote.election.participant.TrusteeId;
 public record PinnedNode(
     int formatVersion, Hash electionId, Role role, int index, Map<NodeFile, String> files) {
   public static final String DIRECTORY_NAME = "pinned";
+
+  public static final String DOCUMENT_PATH = DIRECTORY_NAME + "/" + PinnedNode.DOCUMENT_NAME;
 
   private static final int FORMAT_VERSION = 1;
   private static final String DOCUMENT_NAME = "node.json";
@@ -43,7 +47,7 @@ public record PinnedNode(
       throw new NoSuchFileException(
           dataDirectory.toString(),
           null,
-          "has no pinned election. Run 'mixer init' or 'replica init' first; on a replica that has lost its disk, 'replica init --replacement-disk'");
+          "has no pinned election. Run 'mixer init' or 'replica init' first; on a replica that has run in this election and lost its disk, 'replica init --replacement-disk'");
     }
     return DocumentFiles.readDocument(file, bytes -> Json.decode(bytes, PinnedNode.class));
   }
@@ -51,9 +55,7 @@ public record PinnedNode(
   /** Pins {@code settings}, unless the directory is pinned to another election or node. */
   static void pinNode(NodeSettings settings, TrusteeId self) throws IOException {
     Path dataDirectory = settings.dataDirectory();
-    if (Files.exists(getDocumentFile(dataDirectory))) {
-      read(dataDirectory).requireOwner(settings, self);
-    }
+    requireSameOwner(settings, self);
     Path directory = dataDirectory.resolve(DIRECTORY_NAME);
     DurableFiles.createDirectories(directory);
     Map<NodeFile, String> files = new EnumMap<>(NodeFile.class);
@@ -63,13 +65,29 @@ public record PinnedNode(
         DurableFiles.writeFile(
             directory.resolve(copyName.get()), output -> Files.copy(file.getValue(), output));
       }
-      files.put(file.getKey(), copyName.orElse(file.getValue().toAbsolutePath().toString()));
+      if (isRereadable(file.getValue())) {
+        files.put(file.getKey(), copyName.orElse(file.getValue().toAbsolutePath().toString()));
+      }
     }
     DurableFiles.writeFile(
         getDocumentFile(dataDirectory),
         Json.encodePretty(
             new PinnedNode(
                 FORMAT_VERSION, settings.electionId(), self.role(), self.index(), files)));
+  }
+
+  /**
+   * Returns the paths of this document and of the pinned copies, relative to the data directory.
+   */
+  public List<String> listStoredPaths() {
+    return Stream.concat(
+            Stream.of(DOCUMENT_NAME),
+            files.keySet().stream()
+                .flatMap(
+                    kind ->
+                        kind.findCopyName().filter(name -> name.equals(files.get(kind))).stream()))
+        .map(name -> DIRECTORY_NAME + "/" + name)
+        .toList();
   }
 
   public TrusteeId toTrustee() {
@@ -81,17 +99,38 @@ public record PinnedNode(
     Map<NodeFile, Path> paths = new EnumMap<>(NodeFile.class);
     files.forEach(
         (kind, path) -> paths.put(kind, dataDirectory.resolve(DIRECTORY_NAME).resolve(path)));
+    // Release 0.1.0 pinned these, although they end with the process.
+    paths.values().removeIf(PinnedNode::isFileDescriptor);
     paths.putAll(overrides);
     return new NodeSettings(dataDirectory, electionId, paths);
   }
 
-  private void requireOwner(NodeSettings settings, TrusteeId self) throws IOException {
-    if (!electionId.equals(settings.electionId()) || !toTrustee().equals(self)) {
-      throw new IOException(
-          "%s belongs to %s of election %s, expected %s of election %s"
-              .formatted(
-                  settings.dataDirectory(), toTrustee(), electionId, self, settings.electionId()));
+  /** Refuses a data directory that is pinned to another election or node. */
+  static void requireSameOwner(NodeSettings settings, TrusteeId self) throws IOException {
+    Path dataDirectory = settings.dataDirectory();
+    if (Files.notExists(getDocumentFile(dataDirectory))) {
+      return;
     }
+    PinnedNode owner = read(dataDirectory);
+    if (!owner.electionId().equals(settings.electionId()) || !owner.toTrustee().equals(self)) {
+      throw new IOException(
+          "%s belongs to %s of election %s, expected %s of election %s: give each node of each election its own empty directory"
+              .formatted(
+                  dataDirectory,
+                  owner.toTrustee(),
+                  owner.electionId(),
+                  self,
+                  settings.electionId()));
+    }
+  }
+
+  /** Tells whether a later process can read the same content from {@code file}. */
+  static boolean isRereadable(Path file) {
+    return Files.isRegularFile(file) && !isFileDescriptor(file) && !file.startsWith("/dev/stdin");
+  }
+
+  private static boolean isFileDescriptor(Path file) {
+    return file.startsWith("/dev/fd") || file.startsWith("/proc/self/fd");
   }
 
   private static Path getDocumentFile(Path dataDirectory) {

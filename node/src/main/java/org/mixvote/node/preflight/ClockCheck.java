@@ -4,13 +4,14 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.io.IOException;
 import java.io.InterruptedIOException;
-import java.util.List;
 import java.util.concurrent.TimeUnit;
 import org.mixvote.election.manifest.Timeouts;
 import org.mixvote.node.preflight.Finding.Verdict;
 import org.mixvote.transport.Futures;
 
-/** Judges the local clock against the board's or, while no board runs, by its synchronization. */
+/**
+ * Judges the local clock against the replicas' or, while too few answer, by its synchronization.
+ */
 final class ClockCheck {
   private static final String REMEDY =
       "synchronize the clock with NTP, for example 'timedatectl set-ntp true'";
@@ -18,17 +19,16 @@ final class ClockCheck {
 
   private ClockCheck() {}
 
-  /** Judges the median of {@code offsetsMs}: local times minus each ready replica's newest tick. */
-  static Finding checkOffsets(List<Long> offsetsMs, Timeouts timeouts) {
-    long medianMs = offsetsMs.stream().sorted().toList().get(offsetsMs.size() / 2);
-    // The newest tick is up to one interval old.
-    long errorMs = medianMs < 0 ? -medianMs : Math.max(0, medianMs - timeouts.tickIntervalMs());
+  /**
+   * Judges {@code offsetMs}, by which this clock is ahead of the median of the replicas' clocks.
+   */
+  static Finding checkOffset(long offsetMs, Timeouts timeouts) {
+    long errorMs = Math.abs(offsetMs);
     return new Finding(
         "clock",
         Verdict.of(errorMs > timeouts.clockSkewMs(), errorMs > timeouts.clockSkewMs() / 4),
-        "%s ms %s the board's newest tick; the election allows a skew of %s ms"
-            .formatted(
-                Math.abs(medianMs), medianMs < 0 ? "behind" : "ahead of", timeouts.clockSkewMs()),
+        "%s ms %s the replicas' median; the election allows a skew of %s ms"
+            .formatted(errorMs, offsetMs < 0 ? "behind" : "ahead of", timeouts.clockSkewMs()),
         REMEDY);
   }
 
@@ -37,7 +37,7 @@ final class ClockCheck {
     return new Finding(
         "clock",
         Verdict.of(false, !isSynchronized),
-        "timedatectl %s a synchronized clock; no other replica is ready for a comparison"
+        "timedatectl %s a synchronized clock; too few replicas answer for a comparison"
             .formatted(isSynchronized ? "reports" : "does not report"),
         REMEDY);
   }

@@ -1,5 +1,7 @@
 package org.mixvote.node.preflight;
 
+import java.nio.file.FileSystemException;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -26,6 +28,13 @@ public record Finding(String check, Verdict verdict, String detail, @Nullable St
     if (verdict == Verdict.PASS) {
       remedy = null;
     }
+  }
+
+  /** The message of a file system's failure can be the bare path. */
+  static String describeFailure(Throwable failure) {
+    return failure instanceof FileSystemException
+        ? failure.toString()
+        : Objects.requireNonNullElse(failure.getMessage(), failure.toString());
   }
 
   String toText() {

@@ -1,22 +1,23 @@
 package org.mixvote.node.preflight;
 
 import io.vertx.core.Vertx;
-import io.vertx.core.http.HttpClientOptions;
 import io.vertx.core.net.NetClient;
 import io.vertx.core.net.NetClientOptions;
 import java.net.URI;
+import java.time.Clock;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
-import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.Stream;
 import javax.net.ssl.SSLException;
-import org.mixvote.client.status.ElectionStatus;
+import org.mixvote.client.status.Health;
 import org.mixvote.client.status.StatusClient;
 import org.mixvote.common.VerificationException;
 import org.mixvote.election.manifest.Manifest;
@@ -25,54 +26,103 @@ import org.mixvote.election.participant.AddressBook;
 import org.mixvote.election.participant.KeyFile;
 import org.mixvote.election.participant.TrusteeId;
 import org.mixvote.node.preflight.Finding.Verdict;
-import org.mixvote.replica.status.Availability;
-import org.mixvote.transport.Futures;
 import org.mixvote.transport.NodeTls;
 import org.mixvote.transport.VertxFactory;
 import org.mixvote.transport.http.HttpEndpoint;
-import org.mixvote.transport.http.HttpStatusException;
+import org.mixvote.trustee.node.ClockOffsets;
+import org.mixvote.trustee.node.NodeReport;
+import org.mixvote.trustee.node.PeerProbe;
+import org.mixvote.trustee.node.Release;
 
-/** Contacts each listener of the other nodes in the addresses file once, and nothing else. */
+/** Contacts the listeners in the addresses file, and nothing else. */
 final class PeerProbes {
   private static final Duration TIMEOUT = Duration.ofSeconds(15);
 
-  /** The findings, and this machine's clock offset from each ready replica. */
-  record Result(List<Finding> findings, List<Long> clockOffsetsMs) {}
+  /**
+   * What the probes have shown.
+   *
+   * @param clockOffsetMs how far this clock is ahead of the replicas' median
+   * @param isRunning whether this node itself answers
+   */
+  record Result(List<Finding> findings, Optional<Long> clockOffsetMs, boolean isRunning) {}
 
   private final Vertx vertx;
   private final Manifest manifest;
+  private final AddressBook addresses;
+  private final TrusteeId self;
   private final NodeTls tls;
+  private final Clock clock;
   private final Map<String, CompletableFuture<?>> probesByListener = new LinkedHashMap<>();
-  private final List<Long> clockOffsetsMs = new CopyOnWriteArrayList<>();
+  private final Map<TrusteeId, PeerProbe.Result> resultsByPeer = new ConcurrentHashMap<>();
 
-  private PeerProbes(Vertx vertx, Manifest manifest, KeyFile key) {
+  private PeerProbes(
+      Vertx vertx, Manifest manifest, AddressBook addresses, KeyFile key, Clock clock) {
     this.vertx = vertx;
     this.manifest = manifest;
+    this.addresses = addresses;
+    this.clock = clock;
+    self = manifest.requireTrustee(key);
     tls = new NodeTls(key.getSigningKey());
   }
 
-  static Result probePeers(Manifest manifest, AddressBook addresses, KeyFile key) {
+  static Result probePeers(Manifest manifest, AddressBook addresses, KeyFile key, Clock clock) {
     Vertx vertx = VertxFactory.createVertx(1);
     try {
-      PeerProbes probes = new PeerProbes(vertx, manifest, key);
-      TrusteeId self = manifest.requireTrustee(key);
-      manifest.getTrustees().stream()
-          .filter(peer -> !peer.equals(self))
-          .forEach(peer -> probes.startProbes(self, peer, addresses));
-      List<Finding> findings = probes.awaitFindings();
-      return new Result(findings, List.copyOf(probes.clockOffsetsMs));
+      return new PeerProbes(vertx, manifest, addresses, key, clock).runProbes();
     } finally {
       vertx.close();
     }
   }
 
-  private void startProbes(TrusteeId self, TrusteeId peer, AddressBook addresses) {
+  private Result runProbes() {
+    manifest.getTrustees().stream().filter(peer -> !peer.equals(self)).forEach(this::startProbes);
+    URI ownUrl = URI.create("https://" + addresses.getNodeListener(self));
+    Optional<NodeReport> ownReport = probeNodeListener(self, ownUrl).join().report();
+    List<Finding> findings = new ArrayList<>();
+    ownReport
+        .map(NodeReport::alarm)
+        .ifPresent(
+            alarm ->
+                findings.add(
+                    new Finding(
+                        "alarm",
+                        Verdict.FAIL,
+                        "the running node reports " + alarm,
+                        "follow 'A trustee raises an alarm' in docs/runbook.md")));
+    if (!self.isMixer()) {
+      findings.add(checkOwnPublicUrl(ownReport.isPresent()));
+    }
+    findings.addAll(awaitFindings());
+    long otherElectionCount =
+        resultsByPeer.entrySet().stream()
+            .filter(
+                entry ->
+                    !entry.getKey().isMixer()
+                        && entry.getValue().state() == Health.State.OTHER_ELECTION)
+            .count();
+    if (otherElectionCount >= manifest.getLogIdentity().getWeakQuorumSize()) {
+      findings.add(
+          new Finding(
+              "election",
+              Verdict.FAIL,
+              otherElectionCount + " replicas run another election, so this one has no quorum",
+              "compare the pinned election id with the official one"));
+    }
+    boolean hasOtherReplicas = self.isMixer() || manifest.getReplicas().size() > 1;
+    return new Result(
+        findings,
+        Optional.ofNullable(ClockOffsets.computeOffsets(manifest, self, resultsByPeer).get(self))
+            .filter(_ -> hasOtherReplicas),
+        ownReport.isPresent());
+  }
+
+  private void startProbes(TrusteeId peer) {
     probesByListener.put(
         peer + ", node " + addresses.getNodeAddress(peer),
-        probeNodeListener(peer, addresses.getNodeUrl(peer)));
+        probeNodeListener(peer, addresses.getNodeUrl(peer))
+            .thenAccept(result -> recordResult(peer, result)));
     if (!peer.isMixer()) {
-      URI url = addresses.replicas().get(peer.index()).publicUrl();
-      probesByListener.put(peer + ", public_url " + url, probePublicListener(url));
+      probesByListener.put(peer + ", public_url " + getPublicUrl(peer), probePublicListener(peer));
     }
     if (!peer.isMixer() && !self.isMixer()) {
       Address address = addresses.replicas().get(peer.index()).consensus();
@@ -80,22 +130,31 @@ final class PeerProbes {
     }
   }
 
-  /** Any HTTP response shows that both sides accepted the other's key. */
-  private CompletableFuture<?> probeNodeListener(TrusteeId peer, URI url) {
-    HttpEndpoint endpoint =
-        HttpEndpoint.open(
-            vertx,
-            url,
-            tls.configureClient(new HttpClientOptions(), manifest.getIdentity(peer).signingKey()),
-            1);
-    return endpoint
-        .get("/", 0, TIMEOUT)
-        .exceptionallyCompose(
-            failure ->
-                Futures.unwrap(failure) instanceof HttpStatusException refusal
-                    ? CompletableFuture.completedFuture(refusal.toResponse())
-                    : CompletableFuture.failedFuture(failure))
-        .whenComplete((_, _) -> endpoint.close());
+  /** The second request is timed, because the first includes the handshake. */
+  private CompletableFuture<PeerProbe.Result> probeNodeListener(TrusteeId node, URI url) {
+    PeerProbe probe = new PeerProbe(vertx, manifest, () -> url, tls, node, clock);
+    return probe
+        .probePeer()
+        .thenCompose(
+            first ->
+                first.report().isPresent()
+                    ? probe.probePeer()
+                    : CompletableFuture.completedFuture(first))
+        .whenComplete((_, _) -> probe.close());
+  }
+
+  private void recordResult(TrusteeId peer, PeerProbe.Result result) {
+    resultsByPeer.put(peer, result);
+    NodeReport report =
+        result.report().orElseThrow(() -> new CompletionException(result.failure().orElseThrow()));
+    if (!report.release().equals(Release.VERSION)) {
+      throw new VerificationException(
+          "preflight.release",
+          "it runs release %s, expected %s".formatted(report.release(), Release.VERSION));
+    }
+    if (report.alarm() != null) {
+      throw new VerificationException("preflight.alarm", "it reports " + report.alarm());
+    }
   }
 
   /** Stops before TLS: an authenticated connection would replace the running replica's link. */
@@ -109,22 +168,39 @@ final class PeerProbes {
         .toCompletableFuture();
   }
 
-  private CompletableFuture<?> probePublicListener(URI url) {
-    HttpEndpoint endpoint = HttpEndpoint.open(vertx, url);
-    // The second request is timed, because the first includes the handshake.
+  private CompletableFuture<?> probePublicListener(TrusteeId replica) {
+    HttpEndpoint endpoint = HttpEndpoint.open(vertx, getPublicUrl(replica));
     return StatusClient.fetchStatus(endpoint, TIMEOUT)
-        .thenCompose(_ -> StatusClient.fetchStatus(endpoint, TIMEOUT))
-        .thenAccept(this::recordStatus)
+        .thenAccept(
+            status -> {
+              int index =
+                  StatusClient.requireElection(status, manifest.getElectionId()).replica().index();
+              if (index != replica.index()) {
+                throw new VerificationException(
+                    "preflight.replica",
+                    "replica %s answers, expected %s".formatted(index, replica));
+              }
+            })
         .whenComplete((_, _) -> endpoint.close());
   }
 
-  private void recordStatus(ElectionStatus status) {
-    if (!status.electionId().equals(manifest.getElectionId().toHex())) {
-      throw new VerificationException(
-          "preflight.election", "it serves election %.64s".formatted(status.electionId()));
-    }
-    if (status.replica().availability().equals(Availability.READY.getCode())) {
-      clockOffsetsMs.add(System.currentTimeMillis() - status.boardTimeMs());
+  /**
+   * Silence is only a warning, because a machine behind NAT may not reach its own public address.
+   */
+  private Finding checkOwnPublicUrl(boolean isRunning) {
+    try {
+      probePublicListener(self).join();
+      return new Finding(
+          "public_url", Verdict.PASS, "this replica answers at " + getPublicUrl(self), null);
+    } catch (CompletionException failure) {
+      boolean isUnexpectedServer = isUnexpectedServer(failure);
+      return new Finding(
+          "public_url",
+          Verdict.of(isUnexpectedServer, true),
+          getPublicUrl(self) + ": " + describeCause(failure),
+          isRunning || isUnexpectedServer
+              ? "check public_url, its DNS record, the certificate and the firewall"
+              : "repeat this once the replica runs");
     }
   }
 
@@ -139,7 +215,14 @@ final class PeerProbes {
           try {
             probe.join();
           } catch (CompletionException failure) {
-            findings.add(describeFailure(listener, failure));
+            findings.add(
+                new Finding(
+                    "peer",
+                    Verdict.WARN,
+                    listener + ": " + describeCause(failure),
+                    isUnexpectedServer(failure)
+                        ? "check the order of the addresses file, and tell that operator"
+                        : null));
           }
         });
     int answeringCount = probesByListener.size() - findings.size();
@@ -153,22 +236,20 @@ final class PeerProbes {
     return findings;
   }
 
-  private static Finding describeFailure(String listener, Throwable failure) {
-    List<Throwable> causes =
-        Stream.iterate(failure, Objects::nonNull, Throwable::getCause).toList();
-    boolean isUnexpectedServer =
-        causes.stream()
-            .anyMatch(
-                cause -> cause instanceof SSLException || cause instanceof VerificationException);
-    return new Finding(
-        "peer",
-        Verdict.WARN,
-        listener
-            + ": "
-            + Objects.requireNonNullElse(
-                causes.getLast().getMessage(), causes.getLast().toString()),
-        isUnexpectedServer
-            ? "another node, election or certificate answers there: check the order of the addresses file, and tell that operator"
-            : null);
+  private URI getPublicUrl(TrusteeId replica) {
+    return addresses.getPublicUrls().get(replica.index());
+  }
+
+  private static boolean isUnexpectedServer(Throwable failure) {
+    return streamCauses(failure)
+        .anyMatch(cause -> cause instanceof SSLException || cause instanceof VerificationException);
+  }
+
+  private static String describeCause(Throwable failure) {
+    return Finding.describeFailure(streamCauses(failure).toList().getLast());
+  }
+
+  private static Stream<Throwable> streamCauses(Throwable failure) {
+    return Stream.iterate(failure, Objects::nonNull, Throwable::getCause);
   }
 }

@@ -14,10 +14,14 @@ import org.mixvote.election.manifest.Manifest;
 import org.mixvote.election.participant.AddressBook;
 import org.mixvote.election.participant.KeyFile;
 import org.mixvote.election.participant.Role;
+import org.mixvote.election.participant.TrusteeId;
+import org.mixvote.node.ListenerAddresses;
 import org.mixvote.node.benchmark.SpeedSample;
 import org.mixvote.node.directory.NodeSettings;
 import org.mixvote.node.preflight.Finding.Verdict;
+import org.mixvote.replica.CertificateValidator;
 import org.mixvote.replica.PublicCertificate;
+import org.mixvote.transport.http.CertificateAuthorities;
 
 /** The findings of all checks of one node. It has passed if none is a failure. */
 public record Preflight(boolean passed, List<Finding> findings) {
@@ -30,17 +34,22 @@ public record Preflight(boolean passed, List<Finding> findings) {
     AddressBook addresses = settings.readAddresses(manifest);
     Role role = key.getRole();
     Optional<PublicCertificate> certificateFiles = settings.findCertificate();
-    List<Finding> findings = new ArrayList<>();
+    TrusteeId self = manifest.requireTrustee(key);
+    List<Finding> findings = new ArrayList<>(StartUpChecks.checkStartUp(settings, manifest, self));
     findings.add(
         ListenerChecks.checkListeners(
-            addresses, manifest.requireTrustee(key), certificateFiles.isPresent()));
+            new ListenerAddresses(addresses, self), certificateFiles.isPresent()));
     if (certificateFiles.isPresent()) {
-      X509Certificate certificate = certificateFiles.get().readCertificate();
+      List<X509Certificate> chain = certificateFiles.get().readChain();
+      CertificateValidator validator =
+          new CertificateValidator(
+              () -> addresses.getPublicUrls().get(self.index()),
+              CertificateAuthorities::listTrustedIssuers,
+              clock);
       findings.add(
           ListenerChecks.checkCertificate(
-              certificate.getNotBefore().toInstant(),
-              certificate.getNotAfter().toInstant(),
-              clock.instant(),
+              validator.findDefects(chain).values(),
+              chain.getFirst().getNotAfter().toInstant(),
               manifest.getClosingTime().toInstant()));
     }
 
@@ -48,11 +57,14 @@ public record Preflight(boolean passed, List<Finding> findings) {
     findings.addAll(checkResources(manifest, role, settings.dataDirectory()));
 
     progress.accept("Contacting the other nodes");
-    PeerProbes.Result peers = PeerProbes.probePeers(manifest, addresses, key);
+    PeerProbes.Result peers = PeerProbes.probePeers(manifest, addresses, key, clock);
+    if (!peers.isRunning()) {
+      findings.add(ListenerChecks.checkPorts(addresses.getListeners(self)));
+    }
     findings.add(
-        peers.clockOffsetsMs().isEmpty()
+        peers.clockOffsetMs().isEmpty()
             ? ClockCheck.checkSynchronization()
-            : ClockCheck.checkOffsets(peers.clockOffsetsMs(), manifest.getTimeouts()));
+            : ClockCheck.checkOffset(peers.clockOffsetMs().get(), manifest.getTimeouts()));
     findings.addAll(peers.findings());
     return new Preflight(
         findings.stream().noneMatch(finding -> finding.verdict() == Verdict.FAIL),
@@ -61,7 +73,17 @@ public record Preflight(boolean passed, List<Finding> findings) {
 
   public String toText() {
     return findings.stream().map(Finding::toText).collect(Collectors.joining())
-        + (passed ? "\nThis node can run." : "\nFix each FAIL before running this node.");
+        + "\n"
+        + describeVerdict();
+  }
+
+  private String describeVerdict() {
+    if (!passed) {
+      return "Fix each FAIL before running this node.";
+    }
+    return findings.stream().allMatch(finding -> finding.verdict() == Verdict.PASS)
+        ? "This node can run."
+        : "This node can start, but read each WARN. 'mixvote status --require-ready' tells whether enough nodes run.";
   }
 
   private static List<Finding> checkResources(Manifest manifest, Role role, Path dataDirectory)

@@ -3,10 +3,12 @@ package org.mixvote.node.preflight;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
+import java.net.InetAddress;
 import java.net.URI;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
+import java.util.Optional;
 import java.util.function.IntFunction;
 import java.util.stream.Collectors;
 import org.junit.jupiter.api.Test;
@@ -15,9 +17,11 @@ import org.junit.jupiter.params.provider.CsvSource;
 import org.mixvote.election.manifest.Timeouts;
 import org.mixvote.election.participant.Address;
 import org.mixvote.election.participant.AddressBook;
+import org.mixvote.election.participant.MixerAddresses;
 import org.mixvote.election.participant.ReplicaAddresses;
 import org.mixvote.election.participant.Role;
 import org.mixvote.election.participant.TrusteeId;
+import org.mixvote.node.ListenerAddresses;
 import org.mixvote.node.preflight.Finding.Verdict;
 
 class PreflightChecksTest {
@@ -86,23 +90,49 @@ class PreflightChecksTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"2000, PASS", "-2000, WARN", "5500, WARN", "-5500, FAIL", "6500, FAIL"})
-  void clockAllowsForTheTickIntervalAndIgnoresOneOutlier(long offsetMs, Verdict expected) {
+  @CsvSource({"1000, PASS", "-2000, WARN", "2000, WARN", "-5500, FAIL", "5500, FAIL"})
+  void clockIsJudgedAgainstTheAllowedSkew(long offsetMs, Verdict expected) {
+    assertThat(ClockCheck.checkOffset(offsetMs, Timeouts.DEFAULT).verdict()).isEqualTo(expected);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"false, 30, PASS", "false, 11, WARN", "true, 30, FAIL"})
+  void certificateMustHaveNoDefectAndOutlastTheClose(
+      boolean hasDefect, int lastDay, Verdict expected) {
+    IntFunction<Instant> day = count -> Instant.EPOCH.plus(Duration.ofDays(count));
     assertThat(
-            ClockCheck.checkOffsets(List.of(offsetMs, 9_000_000L, offsetMs), Timeouts.DEFAULT)
+            ListenerChecks.checkCertificate(
+                    hasDefect ? List.of("defect") : List.of(), day.apply(lastDay), day.apply(10))
                 .verdict())
         .isEqualTo(expected);
   }
 
   @ParameterizedTest
-  @CsvSource({"-1, 30, PASS", "-1, 11, WARN", "-9, -1, FAIL", "1, 30, FAIL"})
-  void certificateMustOutlastTheClose(int firstDay, int lastDay, Verdict expected) {
-    IntFunction<Instant> day = count -> Instant.EPOCH.plus(Duration.ofDays(count));
-    assertThat(
-            ListenerChecks.checkCertificate(
-                    day.apply(firstDay), day.apply(lastDay), day.apply(0), day.apply(10))
-                .verdict())
-        .isEqualTo(expected);
+  @CsvSource({
+    "own.example.org, , 203.0.113.9, FAIL, 127.0.1.1:7001",
+    "own.example.org, 0.0.0.0, 203.0.113.9, PASS, 0.0.0.0:7001",
+    "own.example.org, , 127.0.0.1, PASS, 127.0.1.1:7001",
+    "127.0.0.1, , 203.0.113.9, WARN, 127.0.0.1:7001"
+  })
+  void ownHostNameMustNotResolveToLoopbackWhilePeersAreRemote(
+      String ownHost, String bindHost, String peerHost, Verdict expected, String expectedListener)
+      throws IOException {
+    AddressBook addresses =
+        new AddressBook(
+            List.of(),
+            List.of(
+                new MixerAddresses(
+                    new Address(ownHost, 7001), new Address("127.0.0.1", 7003), bindHost),
+                new MixerAddresses(new Address(peerHost, 7001), null)));
+    ListenerAddresses own =
+        new ListenerAddresses(
+            addresses,
+            TrusteeId.ofMixer(0),
+            host ->
+                Optional.of(InetAddress.ofLiteral(host.replace("own.example.org", "127.0.1.1"))));
+    Finding finding = ListenerChecks.checkListeners(own, false);
+    assertThat(finding.verdict()).isEqualTo(expected);
+    assertThat(finding.detail()).contains(expectedListener);
   }
 
   @ParameterizedTest
@@ -125,8 +155,8 @@ class PreflightChecksTest {
             loopback.apply(3));
     assertThat(
             ListenerChecks.checkListeners(
-                    new AddressBook(List.of(replica), List.of()),
-                    TrusteeId.ofReplica(0),
+                    new ListenerAddresses(
+                        new AddressBook(List.of(replica), List.of()), TrusteeId.ofReplica(0)),
                     hasCertificate)
                 .verdict())
         .isEqualTo(expected);

@@ -11,10 +11,13 @@ import java.security.KeyStore;
 import java.security.cert.Certificate;
 import java.security.cert.CertificateException;
 import java.security.cert.CertificateFactory;
+import java.security.cert.X509Certificate;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
 import javax.net.ssl.TrustManagerFactory;
+import javax.net.ssl.X509TrustManager;
 import org.mixvote.common.MalformedDataException;
 
 /** The issuers that a client trusts for public URLs. */
@@ -32,6 +35,24 @@ public final class CertificateAuthorities {
             file ->
                 OPTIONS_BY_FILE.computeIfAbsent(
                     Path.of(file), CertificateAuthorities::readPemFile));
+  }
+
+  /** Returns the issuers that this process's clients trust. */
+  public static List<X509Certificate> listTrustedIssuers() {
+    try {
+      TrustManagerFactory factory;
+      Optional<TrustOptions> options = findTrustOptions();
+      if (options.isPresent()) {
+        factory = options.get().getTrustManagerFactory(null);
+      } else {
+        factory = TrustManagerFactory.getInstance(TrustManagerFactory.getDefaultAlgorithm());
+        factory.init((KeyStore) null);
+      }
+      return List.of(((X509TrustManager) factory.getTrustManagers()[0]).getAcceptedIssuers());
+    } catch (Exception exception) {
+      throw new MalformedDataException(
+          "cannot read the trusted issuers: " + exception.getMessage(), exception);
+    }
   }
 
   /** Returns options that trust exactly the certificates in {@code file}. */

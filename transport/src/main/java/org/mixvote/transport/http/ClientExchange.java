@@ -119,6 +119,10 @@ final class ClientExchange {
                 .headers()
                 .forEach((name, value) -> headers.put(name.toLowerCase(Locale.ROOT), value));
             result.complete(new Response(response.statusCode(), headers, body));
+          } else if (response.statusCode() / 100 == 3 && response.getHeader("location") != null) {
+            result.completeExceptionally(
+                HttpStatusException.fromRedirect(
+                    response.statusCode(), response.getHeader("location")));
           } else {
             result.completeExceptionally(
                 HttpStatusException.fromResponse(response.statusCode(), Buffer.buffer(body)));

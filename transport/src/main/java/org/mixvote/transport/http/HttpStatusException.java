@@ -42,6 +42,13 @@ public final class HttpStatusException extends RuntimeException {
         statusCode, removeControlCharacters(errorCode), removeControlCharacters(message), members);
   }
 
+  static HttpStatusException fromRedirect(int statusCode, String location) {
+    return new HttpStatusException(
+        statusCode,
+        "http_error",
+        "HTTP status %s redirects to %s".formatted(statusCode, removeControlCharacters(location)));
+  }
+
   public int getStatusCode() {
     return statusCode;
   }

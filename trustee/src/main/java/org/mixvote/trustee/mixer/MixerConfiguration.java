@@ -23,6 +23,6 @@ public record MixerConfiguration(
   }
 
   Address getNodeAddress() {
-    return addresses.getAddressBook().mixers().get(manifest.requireIndex(key)).node();
+    return addresses.getAddressBook().getNodeListener(manifest.requireTrustee(key));
   }
 }

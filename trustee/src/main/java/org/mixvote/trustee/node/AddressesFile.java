@@ -1,8 +1,10 @@
 package org.mixvote.trustee.node;
 
 import java.io.IOException;
+import java.net.URI;
 import java.nio.file.Path;
 import java.util.List;
+import org.mixvote.common.MalformedDataException;
 import org.mixvote.election.manifest.Manifest;
 import org.mixvote.election.participant.Address;
 import org.mixvote.election.participant.AddressBook;
@@ -25,6 +27,13 @@ public final class AddressesFile implements AddressSource, AutoCloseable {
   public static AddressBook readAddresses(Path file, Manifest manifest) throws IOException {
     AddressBook addresses = AddressBook.read(file);
     addresses.requireCounts(manifest.getReplicas().size(), manifest.getMixers().size());
+    for (URI url : addresses.getPublicUrls()) {
+      if (url.getHost().startsWith("[")) {
+        throw new MalformedDataException(
+            "%s: public_url is %s, expected a host name: the voting page's content security policy cannot admit an IPv6 address"
+                .formatted(file, url));
+      }
+    }
     return addresses;
   }
 

@@ -32,7 +32,9 @@ final class PeerMonitor implements AutoCloseable {
     NodeTls tls = new NodeTls(key.getSigningKey());
     for (TrusteeId peer : manifest.getTrustees()) {
       if (!peer.equals(self) && !(peer.isMixer() && self.isMixer())) {
-        probes.put(peer, new PeerProbe(vertx, manifest, addresses, tls, peer, clock));
+        probes.put(
+            peer,
+            new PeerProbe(vertx, manifest, () -> addresses.getNodeUrl(peer), tls, peer, clock));
         observations.put(peer, Observation.createInitial(clock.millis()));
       }
     }

@@ -3,16 +3,17 @@ package org.mixvote.trustee.node;
 import io.vertx.core.Vertx;
 import io.vertx.core.http.HttpClientOptions;
 import java.io.IOException;
+import java.net.URI;
 import java.time.Clock;
 import java.time.Duration;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 import org.mixvote.client.status.Health.State;
 import org.mixvote.common.Hash;
 import org.mixvote.election.json.Json;
 import org.mixvote.election.manifest.Manifest;
-import org.mixvote.election.participant.AddressSource;
 import org.mixvote.election.participant.TrusteeId;
 import org.mixvote.transport.Futures;
 import org.mixvote.transport.NodeTls;
@@ -55,19 +56,12 @@ public final class PeerProbe implements AutoCloseable {
   private final HttpEndpoint endpoint;
 
   public PeerProbe(
-      Vertx vertx,
-      Manifest manifest,
-      AddressSource addresses,
-      NodeTls tls,
-      TrusteeId peer,
-      Clock clock) {
+      Vertx vertx, Manifest manifest, Supplier<URI> url, NodeTls tls, TrusteeId peer, Clock clock) {
     this.clock = clock;
     electionId = manifest.getElectionId();
     HttpClientOptions options =
         tls.configureClient(new HttpClientOptions(), manifest.getIdentity(peer).signingKey());
-    endpoint =
-        HttpEndpoint.openNode(vertx, addresses.getNodeUrl(peer), options, 1)
-            .followAddress(() -> addresses.getNodeUrl(peer));
+    endpoint = HttpEndpoint.openNode(vertx, url.get(), options, 1).followAddress(url);
   }
 
   /** Returns a future that never fails. */

@@ -1,0 +1,79 @@
+package org.mixvote.cli;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.mixvote.cli.CommandResult.runCommand;
+
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.ServerSocket;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.mixvote.election.manifest.Manifest;
+import org.mixvote.election.participant.AddressBook;
+import org.mixvote.election.participant.TrusteeId;
+import org.mixvote.election.testing.TestElection;
+import org.mixvote.rehearsal.cluster.LoopbackPorts;
+import org.mixvote.trustee.mixer.Mixer;
+import org.mixvote.trustee.mixer.MixerConfiguration;
+
+/** Preflight fails in the states in which a node cannot run. */
+class PreflightCommandTest {
+  private static final TestElection ELECTION = new TestElection(1, 1, 10);
+  private static final TrusteeId REPLICA = TrusteeId.ofReplica(0);
+  private static final TrusteeId MIXER = TrusteeId.ofMixer(0);
+
+  @TempDir Path directory;
+  private LoopbackPorts ports;
+  private AddressBook addresses;
+  private Path data;
+
+  @BeforeEach
+  void initializeReplica() throws IOException {
+    ports = LoopbackPorts.reserveBlock();
+    addresses = ports.allocateAddresses(1, 1);
+    OperatorFiles files = new OperatorFiles(directory, ELECTION);
+    files.writeFiles(addresses);
+    data = directory.resolve("data");
+    files.initializeNode(REPLICA, data, "").assertSuccess();
+  }
+
+  @AfterEach
+  void releasePorts() throws IOException {
+    ports.close();
+  }
+
+  @Test
+  void failsOnForkEvidenceADamagedRollAndAPortInUse() throws IOException {
+    assertThat(runPreflight().output())
+        .contains("PASS  files", "PASS  database", "PASS  alarm", "PASS  ports");
+    Files.createDirectories(data.resolve("trustee/fork-evidence"));
+    Files.writeString(data.resolve("pinned/roll.bin"), "damaged");
+    try (var _ =
+        new ServerSocket(
+            addresses.replicas().getFirst().consensus().port(),
+            1,
+            InetAddress.ofLiteral("127.0.0.1"))) {
+      runPreflight().assertFailure(1, "FAIL  alarm", "log.fork", "FAIL  files", "FAIL  ports");
+    }
+  }
+
+  @Test
+  void namesAMixerOfAnotherElection() throws IOException {
+    Manifest otherManifest = new TestElection(1, 1, 11).getManifest();
+    try (var _ =
+        Mixer.start(
+            new MixerConfiguration(
+                otherManifest, addresses, ELECTION.getKey(MIXER), directory.resolve("other")))) {
+      assertThat(runPreflight().output())
+          .containsPattern("mixer 0.*election.*" + otherManifest.getElectionId());
+    }
+  }
+
+  private CommandResult runPreflight() {
+    return runCommand("preflight --data-directory ?", data);
+  }
+}

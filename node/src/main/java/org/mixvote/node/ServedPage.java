@@ -1,0 +1,85 @@
+package org.mixvote.node;
+
+import io.vertx.core.Vertx;
+import java.io.IOException;
+import java.net.URI;
+import java.time.Duration;
+import java.util.Optional;
+import java.util.Set;
+import org.mixvote.common.Hash;
+import org.mixvote.common.MalformedDataException;
+import org.mixvote.common.VerificationException;
+import org.mixvote.election.json.Json;
+import org.mixvote.replica.page.VotingPage;
+import org.mixvote.transport.Futures;
+import org.mixvote.transport.VertxFactory;
+import org.mixvote.transport.http.HttpEndpoint;
+import org.mixvote.transport.http.HttpStatusException;
+
+/**
+ * What a host gives to a voter's browser.
+ *
+ * @param electionId from the {@code election.json} beside the page, if there is one
+ */
+public record ServedPage(Hash pageHash, Optional<Hash> electionId) {
+  private static final Duration TIMEOUT = Duration.ofSeconds(30);
+
+  /** Object stores answer 403 for an absent file. */
+  private static final Set<Integer> ABSENCE_STATUS_CODES = Set.of(403, 404);
+
+  private record HostConfiguration(Hash electionId) {}
+
+  public static ServedPage fetchPage(URI pageUrl) throws IOException {
+    String path = pageUrl.getRawPath().isEmpty() ? "/" : pageUrl.getRawPath();
+    String query = pageUrl.getRawQuery() == null ? "" : "?" + pageUrl.getRawQuery();
+    Vertx vertx = VertxFactory.createVertx(1);
+    try (HttpEndpoint host = HttpEndpoint.open(vertx, pageUrl.resolve("/"))) {
+      return new ServedPage(
+          Hash.compute(fetchFile(host, path + query)), fetchElectionId(host, path));
+    } catch (HttpStatusException refusal) {
+      throw new IOException(pageUrl + ": " + refusal.getMessage(), refusal);
+    } finally {
+      vertx.close();
+    }
+  }
+
+  public void requireHash(Hash expectedHash) {
+    if (!pageHash.equals(expectedHash)) {
+      throw new VerificationException(
+          "page.hash",
+          "the host serves a page with hash %s, expected %s".formatted(pageHash, expectedHash));
+    }
+  }
+
+  public void requireElection(Hash expectedId) {
+    if (!electionId.equals(Optional.of(expectedId))) {
+      throw new VerificationException(
+          "page.election_id",
+          "the host serves %s, expected election %s".formatted(describeElection(), expectedId));
+    }
+  }
+
+  public String describeElection() {
+    return electionId.map(id -> "election " + id).orElse("no election.json");
+  }
+
+  private static Optional<Hash> fetchElectionId(HttpEndpoint host, String pagePath)
+      throws IOException {
+    String path = pagePath.substring(0, pagePath.lastIndexOf('/')) + "/election.json";
+    try {
+      return Optional.of(
+          Json.decodeIgnoringUnknownKeys(fetchFile(host, path), HostConfiguration.class)
+              .electionId());
+    } catch (HttpStatusException | MalformedDataException failure) {
+      if (failure instanceof HttpStatusException refusal
+          && ABSENCE_STATUS_CODES.contains(refusal.getStatusCode())) {
+        return Optional.empty();
+      }
+      throw new IOException(path + ": " + failure.getMessage(), failure);
+    }
+  }
+
+  private static byte[] fetchFile(HttpEndpoint host, String path) throws IOException {
+    return Futures.await(host.get(path, VotingPage.MAXIMUM_BYTE_COUNT, TIMEOUT)).getBody();
+  }
+}

@@ -1,0 +1,63 @@
+package org.mixvote.replica;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.mixvote.replica.TestCertificates.issueCertificate;
+
+import java.net.URI;
+import java.security.cert.X509Certificate;
+import java.time.Clock;
+import java.time.Instant;
+import java.time.ZoneOffset;
+import java.util.List;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.mixvote.replica.CertificateValidator.Defect;
+import org.mixvote.replica.TestCertificates.Issued;
+
+class CertificateValidatorTest {
+  private static final String HOST = "r0.example.org";
+
+  private final Issued root = issueCertificate("authority-root", 2000, 2100, null);
+  private final Issued intermediate = issueCertificate("authority-intermediate", 2000, 2100, root);
+  private final CertificateValidator validator =
+      new CertificateValidator(
+          () -> URI.create("https://" + HOST),
+          () -> List.of(root.certificate()),
+          Clock.fixed(Instant.parse("2030-06-01T00:00:00Z"), ZoneOffset.UTC));
+
+  CertificateValidatorTest() throws Exception {}
+
+  @ParameterizedTest
+  @ValueSource(strings = {HOST, "R0.Example.ORG", "*.example.org"})
+  void acceptsACompleteChainForTheHost(String name) throws Exception {
+    assertThat(validator.findDefects(createChain(name, 2030, 2))).isEmpty();
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "r0.example.org, 2029, 2, VALIDITY",
+    "r0.example.org, 2031, 2, VALIDITY",
+    "r1.example.org, 2030, 2, HOST_NAME",
+    "*.org, 2030, 2, HOST_NAME",
+    "r0.example.org, 2030, 1, ISSUER"
+  })
+  void defectiveChainReplacesOnlyOneWithTheSameDefect(
+      String name, int year, int length, Defect expected) throws Exception {
+    List<X509Certificate> working = createChain(HOST, 2030, 2);
+    List<X509Certificate> defective = createChain(name, year, length);
+    assertThat(validator.findDefects(defective)).containsOnlyKeys(expected);
+    assertThatThrownBy(() -> validator.requireNoNewDefect(working, defective))
+        .hasMessageContaining("would refuse");
+    validator.requireNoNewDefect(defective, createChain(name, year, length));
+    validator.requireNoNewDefect(defective, working);
+  }
+
+  private List<X509Certificate> createChain(String name, int year, int length) throws Exception {
+    return List.of(
+            issueCertificate(name, year, year + 1, intermediate).certificate(),
+            intermediate.certificate())
+        .subList(0, length);
+  }
+}
