@@ -337,7 +337,7 @@ components:
             type: object
             required: [error, message]
             properties:
-              error: {type: string, enum: [polls_not_open, unknown_credential, unknown_replaced_hash, premature]}
+              error: {type: string, enum: [polls_not_open, polls_suspended, unknown_credential, unknown_replaced_hash, premature]}
               message: {type: string}
     TooLarge:
       description: The body exceeds its limit
@@ -434,7 +434,7 @@ components:
       properties:
         format_version: {type: integer, const: 1}
         election_id: {$ref: "#/components/schemas/Hash"}
-        phase: {type: string, enum: [key_ceremony, awaiting_opening, voting, mixing, decryption, finished]}
+        phase: {type: string, enum: [key_ceremony, awaiting_opening, voting, suspended, mixing, decryption, finished]}
         board_time_ms: {$ref: "#/components/schemas/TimeMs"}
         open_time_ms: {$ref: "#/components/schemas/TimeMs"}
         close_time_ms: {$ref: "#/components/schemas/TimeMs"}
@@ -482,7 +482,7 @@ components:
       required: [node, ceremony, commitment, cascade, decrypted]
       properties:
         node: {$ref: "#/components/schemas/Node"}
-        ceremony: {type: string, enum: [none, dealt, confirmed, removed]}
+        ceremony: {type: string, enum: [none, dealt, confirmed, removed, accused, share_lost]}
         commitment: {type: string, enum: [none, pending, accepted, rejected]}
         cascade: {type: string, enum: [none, absent, ready, leased, under_review, accepted, excluded, out_of_attempts]}
         decrypted: {type: boolean}

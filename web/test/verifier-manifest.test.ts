@@ -48,6 +48,37 @@ for (const [description, original, replacement, expectedError] of [
     ));
 }
 
+const VERSION_2_TEXT = vectors.manifest
+  .replace('"format_version":1', '"format_version":2')
+  .replace('"maximum_tick_gap_ms":3000', '"maximum_tick_gap_ms":13000')
+  .replace(
+    '"replicas":',
+    '"rules":{"key_deadline":"2001-01-01T00:00:00Z","suspension_window_ms":900000},"replicas":',
+  );
+
+test("both manifest versions yield their rules", () => {
+  assert.deepEqual(verifyText(VERSION_2_TEXT).rules, {
+    keyDeadline: "2001-01-01T00:00:00Z",
+    isConfirmedKeyFinal: true,
+    minimumTickGapMs: 13_000,
+    outageThresholdMs: 40_000,
+    suspensionWindowMs: 900_000,
+    leaseMarginMs: 18_000,
+    isFirstCounterRequired: true,
+  });
+  assert.equal(verifyText(vectors.manifest).rules.leaseMarginMs, 13_000);
+});
+
+for (const [description, original, replacement, expectedError] of [
+  ["the keys of another version", '"format_version":2', '"format_version":1', /manifest\.version/],
+  ["an unknown version", '"format_version":2', '"format_version":3', /manifest\.version/],
+  ["a tick gap that a leader can exceed", ":13000", ":12999", /maximum_tick_gap_ms 12999/],
+  ["a key deadline after the opening", '"2001-', '"9001-', /key_deadline/],
+] as const) {
+  test(`the second verifier refuses a manifest with ${description}`, () =>
+    assert.throws(() => verifyText(VERSION_2_TEXT.replace(original, replacement)), expectedError));
+}
+
 test("parses exactly the canonical times", () => {
   assert.equal(parseEpochMs("1970-01-01T02:00:31.0025+02:00:30"), 1002);
   assert.equal(parseEpochMs("1970-01-01T00:00:00-00:01"), 60_000);

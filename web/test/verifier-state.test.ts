@@ -55,7 +55,7 @@ for (const [sampleName, omittedType, expectedError] of [
   [COMPLAINT, "deal", /premature: .* is not in the dealer set/],
   [COMPLAINT, "complaint", /invalid_content: the dealer set hash/],
   [COMPLAINT, "confirmation", /polls_not_open/],
-  [REVOTES, "reschedule", /polls_closed/],
+  [REVOTES, "reschedule", /polls_suspended/],
   [ACCUSATIONS, "ballot", /obsolete: .*too_few_ballots/],
   [ACCUSATIONS, "commitment", /premature: .* has no commitment/],
   [ACCUSATIONS, "verdict", /premature: .* has no accepted commitment/],

@@ -50,7 +50,7 @@ function appendRejoinNonce(board: ElectionBuilder, signerName: string): void {
 export const EDGE_CASES: EdgeCase[] = [
   {
     name: "a complaint against a confirmed key starts a new round",
-    expected: /^verified$/,
+    expected: /^verified replica 3: log entry 6: dkg\.share: /,
     appendEntries(board) {
       confirmWithInvalidDeal(board);
       board.appendComplaint(0, 3);
@@ -78,7 +78,7 @@ export const EDGE_CASES: EdgeCase[] = [
   },
   {
     name: "a complaint from a member that has not dealt clears the deadline below the floor",
-    expected: /^verified$/,
+    expected: /^verified replica 2: log entry 5: dkg\.share: /,
     appendEntries(board) {
       board.appendDeals([0, 1, 2], 1n);
       board.appendComplaint(3, 2);

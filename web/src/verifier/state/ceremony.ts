@@ -11,6 +11,7 @@ import type { Committee, Election } from "../election";
 import { runAsCheck } from "../failure";
 import { sumPoints } from "../math/multiplication";
 import { type Deal, verifyComplaint, verifyDeal } from "../proofs/key-generation";
+import { parseEpochMs } from "../time";
 import type { Clock } from "./clock";
 import { requireCurrentValue } from "./counter";
 import type { TrusteeEntry } from "./trustee-entry";
@@ -18,9 +19,11 @@ import type { TrusteeEntry } from "./trustee-entry";
 /** The key ceremony of one committee. Its collections are keyed by member index. */
 export class Ceremony {
   step: "dealing" | "confirming" | "confirmed" = "dealing";
+  /** Each deal that complaints have proved invalid, with the complainers. */
+  readonly invalidDeals = new Map<TrusteeEntry<"deal">, Set<number>>();
   private round = 0;
   private deadline?: number;
-  private readonly pastDealers = new Set<number>();
+  private readonly loggedDeals = new Map<number, TrusteeEntry<"deal">>();
   private readonly dealerSet = new Map<number, Deal>();
   private readonly confirmers = new Set<number>();
 
@@ -30,15 +33,20 @@ export class Ceremony {
     private readonly clock: Clock,
   ) {}
 
-  applyDeal({ author, deal }: TrusteeEntry<"deal">): void {
+  applyDeal(entry: TrusteeEntry<"deal">): void {
+    const { author, deal } = entry;
     runAsCheck("invalid_proof", () => verifyDeal(this.election.id, author, deal));
     requireCheck(
-      !this.pastDealers.has(author.index),
+      !this.loggedDeals.has(author.index),
       "duplicate",
       `${author.name} has already dealt`,
     );
-    requireCheck(this.step !== "confirmed", "premature", "the ceremony is confirmed");
-    this.pastDealers.add(author.index);
+    requireCheck(
+      this.step !== "confirmed",
+      this.isFinal() ? "obsolete" : "premature",
+      "the ceremony is confirmed",
+    );
+    this.loggedDeals.set(author.index, entry);
     this.dealerSet.set(author.index, deal);
     if (this.step === "confirming") this.startStep("confirming");
     this.updateStep();
@@ -49,10 +57,19 @@ export class Ceremony {
     const deal = this.dealerSet.get(dealerIndex);
     requireCheck(
       deal,
-      this.pastDealers.has(dealerIndex) ? "obsolete" : "premature",
+      this.loggedDeals.has(dealerIndex) ? "obsolete" : "premature",
       `${this.committee.role} ${dealerIndex} is not in the dealer set`,
     );
+    const dealEntry = this.loggedDeals.get(dealerIndex)!;
+    const complainers = this.invalidDeals.get(dealEntry) ?? new Set();
+    requireCheck(
+      !complainers.has(author.index),
+      "duplicate",
+      `${author.name} has already complained about dealer ${dealerIndex}`,
+    );
     runAsCheck("invalid_proof", () => verifyComplaint(this.election.id, author, complaint, deal));
+    this.invalidDeals.set(dealEntry, complainers.add(author.index));
+    if (this.isFinal()) return;
     this.dealerSet.delete(dealerIndex);
     if (this.dealerSet.size < this.committee.ceremonyFloor) this.startStep("dealing");
     else if (this.step !== "dealing") this.startStep("confirming");
@@ -82,7 +99,8 @@ export class Ceremony {
   }
 
   applyTick(): void {
-    if (this.deadline !== undefined && this.clock.uptime >= this.deadline) this.endStep();
+    if (this.deadline === undefined || this.clock.uptime < this.deadline) return;
+    if (this.clock.time >= parseEpochMs(this.election.rules.keyDeadline)) this.endStep();
   }
 
   /** Returns the coefficient commitments `C_k` of the sum of the dealer set's polynomials. */
@@ -108,12 +126,16 @@ export class Ceremony {
     );
   }
 
+  private isFinal(): boolean {
+    return this.step === "confirmed" && this.election.rules.isConfirmedKeyFinal;
+  }
+
   /** Once the step has its floor, ends it or sets its deadline. */
   private updateStep(): void {
     const isDealing = this.step === "dealing";
     if ((isDealing ? this.dealerSet : this.confirmers).size < this.committee.ceremonyFloor) return;
     const isComplete = isDealing
-      ? this.pastDealers.size === this.committee.members.length
+      ? this.loggedDeals.size === this.committee.members.length
       : this.confirmers.size === this.dealerSet.size;
     if (isComplete) this.endStep();
     else this.deadline ??= this.clock.uptime + this.election.manifest.timeouts.ceremony_timeout_ms;

@@ -4,6 +4,9 @@ import { requireCheck } from "../../protocol/encoding";
 export class Clock {
   private hasStarted = false;
   uptime = 0;
+  /** The distance between the last two ticks. */
+  gapMs = 0;
+  previousTime = 0;
   private exactTime = 0n;
 
   constructor(private readonly maximumTickGapMs: number) {}
@@ -21,7 +24,9 @@ export class Clock {
       "obsolete",
       `tick time ${time} is before the board time ${this.exactTime}`,
     );
-    const addedUptime = this.hasStarted ? Math.min(gapMs, this.maximumTickGapMs) : 0;
+    this.gapMs = this.hasStarted ? gapMs : 0;
+    const addedUptime = Math.min(this.gapMs, this.maximumTickGapMs);
+    this.previousTime = this.time;
     this.hasStarted = true;
     this.exactTime = time;
     this.uptime += addedUptime;

@@ -26,6 +26,7 @@ const ENTRY_TYPES = {
   ballot: 0x10,
   reissue: 0x11,
   reschedule: 0x12,
+  closeConfirmation: 0x13,
 };
 const BALLOT_BYTE_COUNT = 265;
 
@@ -50,7 +51,7 @@ export class ElectionState {
     roll: Uint8Array,
   ) {
     this.clock = new Clock(election.manifest.timeouts.maximum_tick_gap_ms);
-    this.schedule = new Schedule(election);
+    this.schedule = new Schedule(election, this.clock);
     this.ballotBox = new BallotBox(election, roll, this.clock);
     this.cascade = new Cascade(election, this.clock);
     this.ceremonies = {
@@ -60,7 +61,9 @@ export class ElectionState {
   }
 
   applyEntry(entry: Uint8Array, location: EntryLocation): void {
+    const hadClosed = this.schedule.hasClosed;
     this.dispatchEntry(new ByteReader(entry), location);
+    if (this.schedule.hasClosed && !hadClosed) this.closePolls();
     this.firstEntryHash ??= location.entryHash;
     this.cascade.advanceSchedule();
     if (!this.cascade.isSealed) return;
@@ -91,6 +94,8 @@ export class ElectionState {
         return this.ballotBox.applyReissue(reader);
       case ENTRY_TYPES.reschedule:
         return this.schedule.applyReschedule(reader);
+      case ENTRY_TYPES.closeConfirmation:
+        return this.schedule.applyCloseConfirmation(reader);
     }
     const entry = readTrusteeEntry(this.election, this.firstEntryHash, type, reader, location);
     this.applyTrusteeEntry(entry);
@@ -102,24 +107,20 @@ export class ElectionState {
     reader.requireEnd();
     requireCheck(tickTime >= 0n, "encoding", "the tick time is not below 2^63");
     const addedUptime = this.clock.applyTick(tickTime);
-    const { time } = this.clock;
     const { schedule } = this;
-    if (schedule.stage === "closed") return this.cascade.applyTick(addedUptime);
-    if (time >= schedule.closingTime) return this.closePolls();
-    if (schedule.stage === "open") return;
+    if (schedule.hasClosed) return this.cascade.applyTick(addedUptime);
     const ceremonies = Object.values(this.ceremonies);
-    if (time >= schedule.openingTime && ceremonies.every(({ step }) => step === "confirmed")) {
-      schedule.stage = "open";
-      this.electionKey = encodePoint(
+    schedule.applyTick(ceremonies.every(({ step }) => step === "confirmed"));
+    if (schedule.hasOpened) {
+      this.electionKey ??= encodePoint(
         sumPoints(ceremonies.map((ceremony) => ceremony.sumCommitments()[0]!)),
       );
-    } else {
+    } else if (!schedule.hasClosed) {
       for (const ceremony of ceremonies) ceremony.applyTick();
     }
   }
 
   private closePolls(): void {
-    this.schedule.stage = "closed";
     if (this.ballotBox.currentBallots.size < this.election.manifest.minimum_ballot_count) {
       this.outcome = "too_few_ballots";
     } else {
@@ -148,8 +149,7 @@ export class ElectionState {
     // A copy, because a view would carry its whole entry bundle to the verifying thread.
     const ballot = new Uint8Array(reader.readBytes(BALLOT_BYTE_COUNT));
     reader.requireEnd();
-    this.schedule.requireNotClosed();
-    requireCheck(this.schedule.stage === "open", "polls_not_open", "polls have not opened");
+    this.schedule.requireOpen();
     this.ballotBox.applyBallot(ballot, location);
     this.unverifiedBallots.push({ logIndex: location.logIndex, ballot });
   }
@@ -185,7 +185,11 @@ export class ElectionState {
   }
 
   private getActiveCeremony({ author }: TrusteeEntry): Ceremony {
-    requireCheck(this.schedule.stage === "notOpen", "obsolete", `polls are ${this.schedule.stage}`);
+    requireCheck(
+      this.election.rules.isConfirmedKeyFinal || !this.schedule.hasOpened,
+      "obsolete",
+      "polls have opened",
+    );
     return this.ceremonies[author.committee.role];
   }
 }

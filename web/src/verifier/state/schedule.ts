@@ -2,6 +2,7 @@ import { type ByteReader, concatBytes, encodeLabel, requireCheck } from "../../p
 import type { Election } from "../election";
 import { isSignedByQuorum, readSignatures } from "../signatures";
 import { parseEpochMs } from "../time";
+import type { Clock } from "./clock";
 import { requireCurrentValue } from "./counter";
 
 const MAXIMUM_RESCHEDULE_COUNT = 1000;
@@ -9,28 +10,98 @@ const YEAR_10000_MS = Date.UTC(10_000, 0);
 
 /** The polling times, and whether polls are open. */
 export class Schedule {
-  stage: "notOpen" | "open" | "closed" = "notOpen";
+  hasOpened = false;
+  hasClosed = false;
   openingTime: number;
   closingTime: number;
   private rescheduleCount = 0;
+  /** The time of the suspending tick, while polls are suspended. */
+  private suspendedTime?: number;
+  private windowEndUptime = 0;
 
-  constructor(private readonly election: Election) {
+  constructor(
+    private readonly election: Election,
+    private readonly clock: Clock,
+  ) {
     this.openingTime = parseEpochMs(election.manifest.opening_time);
     this.closingTime = parseEpochMs(election.manifest.closing_time);
   }
 
   requireNotClosed(): void {
-    requireCheck(this.stage !== "closed", "polls_closed", "polls have closed");
+    requireCheck(!this.hasClosed, "polls_closed", "polls have closed");
+  }
+
+  requireOpen(): void {
+    this.requireNotClosed();
+    requireCheck(this.suspendedTime === undefined, "polls_suspended", "polls are suspended");
+    requireCheck(this.hasOpened, "polls_not_open", "polls have not opened");
+  }
+
+  /** Follows the clock's tick, before the close. */
+  applyTick(isKeyConfirmed: boolean): void {
+    const { time, previousTime, uptime, gapMs } = this.clock;
+    const { outageThresholdMs, suspensionWindowMs } = this.election.rules;
+    if (this.suspendedTime !== undefined) {
+      this.hasClosed = uptime >= this.windowEndUptime;
+      return;
+    }
+    if (gapMs > outageThresholdMs) this.windowEndUptime = uptime + suspensionWindowMs;
+    if (time < this.closingTime) {
+      this.hasOpened ||= isKeyConfirmed && time >= this.openingTime;
+    } else if (uptime < this.windowEndUptime && previousTime < this.closingTime) {
+      this.suspendedTime = time;
+    } else {
+      this.hasClosed = true;
+    }
   }
 
   applyReschedule(reader: ByteReader): void {
-    const { election } = this;
     const startOffset = reader.offset;
     const sequenceNumber = reader.readUint(4);
     const openingTime = reader.readUint(8);
     const closingTime = reader.readUint(8);
+    this.verifyQuorum("reschedule", reader, startOffset);
+    this.requireNotClosed();
+    requireCurrentValue("sequence number", sequenceNumber, this.rescheduleCount);
+    requireCheck(
+      sequenceNumber < MAXIMUM_RESCHEDULE_COUNT,
+      "limit_reached",
+      `the log has ${sequenceNumber} reschedules`,
+    );
+    const { rehearsal } = this.election.manifest;
+    const isPostponement = openingTime === this.openingTime && closingTime > this.closingTime;
+    requireCheck(
+      openingTime <= closingTime && closingTime < YEAR_10000_MS && (isPostponement || rehearsal),
+      "invalid_content",
+      `polling times ${openingTime} to ${closingTime} cannot replace ${this.openingTime} to ${this.closingTime}`,
+    );
+    const hasPassed = closingTime <= this.clock.time;
+    requireCheck(rehearsal || !hasPassed, "obsolete", `the closing time ${closingTime} has passed`);
+    this.rescheduleCount++;
+    this.openingTime = openingTime;
+    this.closingTime = closingTime;
+    this.hasClosed = hasPassed && this.suspendedTime !== undefined;
+    this.suspendedTime = undefined;
+  }
+
+  applyCloseConfirmation(reader: ByteReader): void {
+    const startOffset = reader.offset;
+    const tickTime = reader.readUint(8);
+    this.verifyQuorum("close-confirmation", reader, startOffset);
+    this.requireNotClosed();
+    requireCheck(
+      tickTime === this.suspendedTime,
+      tickTime > this.clock.time ? "premature" : "obsolete",
+      `no current suspension began at ${tickTime}`,
+    );
+    this.hasClosed = true;
+  }
+
+  /** Reads the signatures that end the entry, which cover its bytes from `startOffset`. */
+  private verifyQuorum(label: string, reader: ByteReader, startOffset: number): void {
+    const { election } = this;
     const message = concatBytes(
-      encodeLabel("reschedule"),
+      encodeLabel(label),
       election.id,
       reader.copyBytesSince(startOffset),
     );
@@ -39,25 +110,7 @@ export class Schedule {
     requireCheck(
       isSignedByQuorum(election, signatures, message),
       "invalid_signature",
-      "no quorum has signed the reschedule",
+      `no quorum has signed the ${label} entry`,
     );
-    this.requireNotClosed();
-    requireCurrentValue("sequence number", sequenceNumber, this.rescheduleCount);
-    requireCheck(
-      sequenceNumber < MAXIMUM_RESCHEDULE_COUNT,
-      "limit_reached",
-      `the log has ${sequenceNumber} reschedules`,
-    );
-    const isPostponement = openingTime === this.openingTime && closingTime > this.closingTime;
-    requireCheck(
-      openingTime <= closingTime &&
-        closingTime < YEAR_10000_MS &&
-        (isPostponement || election.manifest.rehearsal),
-      "invalid_content",
-      `polling times ${openingTime} to ${closingTime} cannot replace ${this.openingTime} to ${this.closingTime}`,
-    );
-    this.rescheduleCount++;
-    this.openingTime = openingTime;
-    this.closingTime = closingTime;
   }
 }

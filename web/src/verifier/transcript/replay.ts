@@ -14,7 +14,7 @@ function createEntryError(logIndex: number, { check, detail }: Failure): EntryEr
 
 /** Applies the log to the state, or fails at its first invalid entry. Returns the ballot count. */
 export async function replayLog(
-  { state, runner, reportProgress }: TranscriptContext,
+  { state, runner, reportProgress, reportMisconduct }: TranscriptContext,
   log: TiledLog,
 ): Promise<number> {
   // Raised only after the proofs of all earlier ballots have passed.
@@ -52,5 +52,12 @@ export async function replayLog(
     );
   }
   if (stateError) throw stateError;
+  for (const { invalidDeals } of Object.values(state.ceremonies)) {
+    for (const [deal, complainers] of invalidDeals) {
+      const members = [...complainers].sort((a, b) => a - b).join(", ");
+      const detail = `complaints prove invalid shares for the members [${members}]`;
+      reportMisconduct(deal, { check: "dkg.share", detail });
+    }
+  }
   return ballotCount;
 }

@@ -130,7 +130,7 @@ public final class ReceiptChecker {
 
   public static ReceiptStatus getCurrentBallotStatus(PollState pollState) {
     return switch (pollState.stage()) {
-      case NOT_OPEN, OPEN, CLOSED -> ReceiptStatus.SAVED;
+      case NOT_OPEN, OPEN, SUSPENDED, CLOSED -> ReceiptStatus.SAVED;
       case COUNTED -> ReceiptStatus.COUNTED;
       case NOT_COUNTED -> ReceiptStatus.NOT_COUNTED;
     };

@@ -16,7 +16,13 @@ import org.mixvote.math.Point;
 public record PollState(Stage stage, Optional<Point> electionKey) {
   /** Stages by their encoded value. */
   private static final List<Stage> STAGES =
-      List.of(Stage.NOT_OPEN, Stage.OPEN, Stage.CLOSED, Stage.COUNTED, Stage.NOT_COUNTED);
+      List.of(
+          Stage.NOT_OPEN,
+          Stage.OPEN,
+          Stage.CLOSED,
+          Stage.COUNTED,
+          Stage.NOT_COUNTED,
+          Stage.SUSPENDED);
 
   /** The progress of the election. */
   public enum Stage {
@@ -27,7 +33,9 @@ public record PollState(Stage stage, Optional<Point> electionKey) {
     /** The result is certified. */
     COUNTED,
     /** Too few ballots were cast, so none is decrypted. */
-    NOT_COUNTED
+    NOT_COUNTED,
+    /** No ballot is accepted after an outage at the close, but polls can reopen. */
+    SUSPENDED
   }
 
   static PollState from(ElectionSnapshot snapshot) {
@@ -35,6 +43,7 @@ public record PollState(Stage stage, Optional<Point> electionKey) {
         switch (snapshot.getPhase()) {
           case KEY_CEREMONY, AWAITING_OPENING -> Stage.NOT_OPEN;
           case VOTING -> Stage.OPEN;
+          case SUSPENDED -> Stage.SUSPENDED;
           case MIXING, DECRYPTION -> Stage.CLOSED;
           case FINISHED -> snapshot.getTally().isPresent() ? Stage.COUNTED : Stage.NOT_COUNTED;
         };

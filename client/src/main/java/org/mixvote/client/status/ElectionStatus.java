@@ -12,8 +12,8 @@ import org.mixvote.election.result.NamedTally;
  * One replica's view of the election, for display. It is not signed, so nothing may rely on it for
  * safety. Times are epoch milliseconds of the board's clock.
  *
- * @param phase {@code key_ceremony}, {@code awaiting_opening}, {@code voting}, {@code mixing},
- *     {@code decryption} or {@code finished}
+ * @param phase {@code key_ceremony}, {@code awaiting_opening}, {@code voting}, {@code suspended},
+ *     {@code mixing}, {@code decryption} or {@code finished}
  */
 public record ElectionStatus(
     int formatVersion,

@@ -139,6 +139,10 @@ public final class VoterSession {
     requireOwnCredential(view);
     if (view.pollState().hasClosed()) {
       throw new VerificationException("voter.polls_closed", "polls have closed");
+    } else if (view.pollState().stage() == PollState.Stage.SUSPENDED) {
+      throw new VerificationException(
+          "voter.polls_suspended",
+          "polls are suspended after an outage; vote again if the close is postponed");
     } else if (view.pollState().stage() != PollState.Stage.OPEN) {
       throw new VerificationException("voter.polls_not_open", "polls are not open yet");
     } else if (!client.getManifest().isRevotingAllowed()

@@ -43,7 +43,11 @@ final class InvalidLogSamples {
 
   static List<Sample> listSamples() {
     return Stream.of(
-            listCeremonySamples(), listCastingSamples(), listCascadeSamples(), listCountSamples())
+            listCeremonySamples(),
+            listCastingSamples(),
+            listCascadeSamples(),
+            listCountSamples(),
+            RuleSamples.listInvalidSamples())
         .flatMap(List::stream)
         .toList();
   }
@@ -56,7 +60,7 @@ final class InvalidLogSamples {
             "log entry 1 is invalid",
             "tick"),
         Sample.ofStart(
-            "unknown-entry-type", run -> run.insertEntry(new byte[] {0x13, 1}), "entry.malformed"),
+            "unknown-entry-type", run -> run.insertEntry(new byte[] {0x1f, 1}), "entry.malformed"),
         Sample.ofStart(
             "copied-deal",
             run -> run.insertMessage(ofMixer(1), run.election.createDeal(ofMixer(0))),

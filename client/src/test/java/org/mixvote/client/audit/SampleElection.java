@@ -50,6 +50,7 @@ final class SampleElection {
   final TestElection election;
   final ElectionDriver driver;
   final ProvingTrustees trustees;
+  final List<TrusteeId> decryptingTrustees;
   private final List<Consumer<List<byte[]>>> logEdits = new ArrayList<>();
   private final List<BlobReference> insertedBlobs = new ArrayList<>();
 
@@ -57,6 +58,7 @@ final class SampleElection {
     this.election = election;
     driver = new ElectionDriver(election);
     trustees = new ProvingTrustees(election, driver);
+    decryptingTrustees = new ArrayList<>(election.getManifest().getTrustees());
   }
 
   static TestElection createElection(UnaryOperator<ManifestBuilder> settings) {
@@ -94,10 +96,14 @@ final class SampleElection {
     if (driver.getSnapshot().clock().timeMs() < driver.getSnapshot().schedule().openingTimeMs()) {
       driver.openPolls();
     }
+    castBallots();
+    driver.closePolls();
+  }
+
+  void castBallots() {
     for (int index = 0; index < ANSWERS.size(); index++) {
       driver.castBallot(index + 1, ANSWERS.get(index).toArray(Integer[]::new));
     }
-    driver.closePolls();
   }
 
   void runHonestStep(TrusteeId trustee) {
@@ -119,7 +125,7 @@ final class SampleElection {
   /** Posts the decryption share of each trustee that has posted none. */
   void finishShares() {
     finishCascade();
-    for (TrusteeId trustee : election.getManifest().getTrustees()) {
+    for (TrusteeId trustee : decryptingTrustees) {
       if (driver.getSnapshot().count().findShare(trustee).isEmpty()) {
         trustees.postShare(trustee, trustees.getSealedListHash());
       }
@@ -127,10 +133,7 @@ final class SampleElection {
   }
 
   void answerClaims() {
-    election
-        .getManifest()
-        .getTrustees()
-        .forEach(author -> trustees.postAggregateShares(author, author));
+    decryptingTrustees.forEach(author -> trustees.postAggregateShares(author, author));
   }
 
   void finishDecryption() {

@@ -42,7 +42,8 @@ final class ValidSamples {
         Sample.ofStart("several-tiles", run -> run.driver.advanceUptime(1_800_000)),
         Sample.ofStart(
             "revotes-reissue-postponement", ValidSamples::runRevotesReissueAndPostponement),
-        Sample.ofStart("ceremony-complaint", ValidSamples::removeCheatingDealer),
+        Sample.ofStart(
+            "ceremony-complaint", ValidSamples::removeCheatingDealer, "mixer 3: dkg.share"),
         Sample.ofStart(
             "rejected-shuffle-expired-leases",
             ValidSamples::runFailingMixers,
@@ -52,7 +53,15 @@ final class ValidSamples {
             "rejected-commitment",
             ValidSamples::rejectCopiedCommitment,
             "mixer 1: commitment.authorship"),
-        Sample.ofStart("late-complaint", ValidSamples::complainAfterConfirmation),
+        Sample.of(
+            "late-complaint-suspensions-marked-ballot",
+            RuleSamples::runCurrentRules,
+            "replica 3: dkg.share"),
+        Sample.of("version-1", RuleSamples::runVersion1Rules, "replica 3: dkg.share")
+            .withSettings(builder -> builder.setRuleSettings(null)),
+        Sample.of("suspension-timeout", RuleSamples::expireSuspension),
+        Sample.of("early-close-of-suspended-rehearsal", RuleSamples::closeSuspendedRehearsal)
+            .withSettings(builder -> builder.setRehearsal(true)),
         Sample.ofStart("ceremony-deadline", ValidSamples::endDealingByDeadline),
         Sample.ofStart(
             "undecided-invalid-commitment",
@@ -138,14 +147,6 @@ final class ValidSamples {
         ofReplica(3),
         new ResultMessage(trustees.getSealedListHash(), FalseProofSamples.FALSE_TALLY));
     trustees.certifyTally(TALLY);
-  }
-
-  private static void complainAfterConfirmation(SampleElection run) {
-    DealMessage deal = run.election.createCheatingDeal(ofReplica(3));
-    run.driver.postMessage(ofReplica(3), deal);
-    run.driver.completeCeremony();
-    run.driver.postMessage(
-        ofReplica(0), run.election.createComplaint(ofReplica(0), 3, deal.deal()));
   }
 
   private static void endDealingByDeadline(SampleElection run) {

@@ -4,7 +4,7 @@ import org.mixvote.common.ByteReader;
 
 /** A decoded log entry of the election. Decoding verifies no signature and no proof. */
 public sealed interface ElectionEntry
-    permits BallotEntry, ReissueEntry, RescheduleEntry, TrusteeEntry {
+    permits BallotEntry, ReissueEntry, RescheduleEntry, CloseConfirmationEntry, TrusteeEntry {
   /** Decodes {@code entry}, and refuses any encoding but the one that {@link #toEntry} gives. */
   static ElectionEntry fromEntry(byte[] entry) {
     return ByteReader.decodeFully(entry, EntryFormat::readEntry);

@@ -12,6 +12,7 @@ final class EntryFormat {
   static final int BALLOT = 0x10;
   static final int REISSUE = 0x11;
   static final int RESCHEDULE = 0x12;
+  static final int CLOSE_CONFIRMATION = 0x13;
   static final int DEAL = 0x20;
   static final int COMPLAINT = 0x21;
   static final int CONFIRMATION = 0x22;
@@ -53,6 +54,7 @@ final class EntryFormat {
       case BALLOT -> new BallotEntry(Ballot.decode(reader));
       case REISSUE -> ReissueEntry.decode(reader);
       case RESCHEDULE -> RescheduleEntry.decode(reader);
+      case CLOSE_CONFIRMATION -> CloseConfirmationEntry.decode(reader);
       case DEAL -> TrusteeEntry.decode(reader, input -> new DealMessage(Deal.decode(input)));
       case COMPLAINT ->
           TrusteeEntry.decode(reader, input -> new ComplaintMessage(Complaint.decode(input)));

@@ -1,10 +1,15 @@
 package org.mixvote.election.state;
 
+import static org.mixvote.election.state.rejection.RejectedEntryException.rejectIf;
+import static org.mixvote.election.state.rejection.RejectionCode.INVALID_CONTENT;
+
 import java.util.Arrays;
 import java.util.List;
 import org.mixvote.crypto.records.IndexRange;
 import org.mixvote.crypto.records.RecordLayout;
+import org.mixvote.election.entry.TrusteeMessage;
 import org.mixvote.tlog.blob.BlobReference;
+import org.mixvote.tlog.blob.StoredBlob;
 
 /** The dimensions that the state expects of a blob. */
 public record BlobShape(int recordSize, int recordCount) {
@@ -44,5 +49,17 @@ public record BlobShape(int recordSize, int recordCount) {
 
   private static List<BlobShape> ofLayouts(int elementCount, RecordLayout... layouts) {
     return Arrays.stream(layouts).map(layout -> of(layout, elementCount)).toList();
+  }
+
+  static void requireShapes(TrusteeMessage message, List<BlobShape> expected) {
+    requireShapes(message.getBlobs().stream().map(StoredBlob::reference).toList(), expected);
+  }
+
+  static void requireShapes(List<BlobReference> references, List<BlobShape> expected) {
+    List<BlobShape> actual = references.stream().map(BlobShape::of).toList();
+    rejectIf(
+        !actual.equals(expected),
+        INVALID_CONTENT,
+        () -> "the entry names %s, expected %s".formatted(actual, expected));
   }
 }

@@ -31,7 +31,7 @@ import org.mixvote.tlog.blob.BlobReference;
  *
  * @param cascade present from the close, unless there are too few ballots
  * @param blobs the roll, then each distinct blob that the log names, in log order
- * @param ballotContext present once polls have opened, when the election key becomes final
+ * @param ballotContext present once polls have opened
  */
 public record ElectionSnapshot(
     Manifest manifest,
@@ -74,6 +74,9 @@ public record ElectionSnapshot(
     if (schedule.hasClosed()) {
       return getSealedListHash().isPresent() ? Phase.DECRYPTION : Phase.MIXING;
     }
+    if (schedule.isSuspended()) {
+      return Phase.SUSPENDED;
+    }
     if (schedule.hasOpened()) {
       return Phase.VOTING;
     }
@@ -88,7 +91,15 @@ public record ElectionSnapshot(
     };
   }
 
-  /** Returns the sum of both confirmed keys. A complaint can change it until polls open. */
+  /**
+   * Tells whether each ceremony's own rules still decide on deals, complaints and confirmations.
+   */
+  public boolean admitsCeremonyEntries() {
+    return getOutcome().isEmpty()
+        && (manifest.getRules().isConfirmedKeyFinal() || !schedule.hasOpened());
+  }
+
+  /** Returns the sum of both confirmed keys. Under all rules it is final once polls open. */
   public Optional<Point> getElectionKey() {
     if (ballotContext.isPresent() || !isKeyConfirmed()) {
       return ballotContext.map(BallotContext::electionKey);

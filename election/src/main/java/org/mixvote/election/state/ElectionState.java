@@ -8,7 +8,10 @@ import java.util.TreeMap;
 import java.util.stream.IntStream;
 import org.mixvote.common.Hash;
 import org.mixvote.common.VerificationException;
+import org.mixvote.crypto.dkg.Complaint;
 import org.mixvote.election.entry.BallotEntry;
+import org.mixvote.election.entry.ComplaintMessage;
+import org.mixvote.election.entry.TrusteeEntry;
 import org.mixvote.election.manifest.Manifest;
 import org.mixvote.election.manifest.Roll;
 import org.mixvote.election.state.ballots.BallotBox;
@@ -71,7 +74,8 @@ public final class ElectionState {
     List<DecodedEntry> results = verifier.verifyPendingEntries(entries, snapshot);
     SortedMap<Integer, Rejection> failures = new TreeMap<>();
     for (int index = 0; index < results.size(); index++) {
-      if (results.get(index) instanceof DecodedEntry.Invalid(Rejection rejection)) {
+      if (verifyComplaint(results.get(index))
+          instanceof DecodedEntry.Invalid(Rejection rejection)) {
         failures.put(index, rejection);
       }
     }
@@ -134,6 +138,22 @@ public final class ElectionState {
     return new CredentialRange(
         snapshot,
         IntStream.range(firstRollIndex, endIndex).mapToObj(ballotBox::getCredential).toList());
+  }
+
+  /**
+   * Complaints are admitted while polls are open, so false ones must not reach the consensus
+   * thread.
+   */
+  private DecodedEntry verifyComplaint(DecodedEntry decoded) {
+    if (decoded instanceof DecodedEntry.OfElection(TrusteeEntry entry, Hash _)
+        && entry.message() instanceof ComplaintMessage(Complaint complaint)) {
+      return DecodedEntry.catchFailure(
+          () -> {
+            snapshot.getCeremony(entry.author().role()).verifyComplaint(entry.author(), complaint);
+            return decoded;
+          });
+    }
+    return decoded;
   }
 
   private Fold createSpeculativeFold() {

@@ -9,6 +9,7 @@ import org.mixvote.crypto.ballot.BallotContext;
 import org.mixvote.crypto.ballot.BallotVerifier;
 import org.mixvote.crypto.dkg.Deal;
 import org.mixvote.election.entry.BallotEntry;
+import org.mixvote.election.entry.CloseConfirmationEntry;
 import org.mixvote.election.entry.DealMessage;
 import org.mixvote.election.entry.ReissueEntry;
 import org.mixvote.election.entry.RescheduleEntry;
@@ -118,6 +119,8 @@ public final class EntryVerifier {
       case DecodedEntry.OfNonce(RejoinNonce nonce) -> nonce.verify(manifest.getLogIdentity());
       case DecodedEntry.OfElection(ReissueEntry entry, Hash _) -> entry.verifyParts(manifest);
       case DecodedEntry.OfElection(RescheduleEntry entry, Hash _) ->
+          entry.verifySignatures(manifest);
+      case DecodedEntry.OfElection(CloseConfirmationEntry entry, Hash _) ->
           entry.verifySignatures(manifest);
       case DecodedEntry.OfElection(TrusteeEntry entry, Hash _) -> verifyMessage(entry);
       case DecodedEntry.OfElection(BallotEntry _, Hash hash) ->

@@ -16,11 +16,10 @@ import org.mixvote.crypto.ballot.Ballot;
 import org.mixvote.crypto.ballot.BallotContext;
 import org.mixvote.crypto.dkg.Complaint;
 import org.mixvote.crypto.dkg.Deal;
-import org.mixvote.crypto.records.IndexRange;
-import org.mixvote.crypto.records.RecordLayout;
 import org.mixvote.election.entry.AccusationMessage;
 import org.mixvote.election.entry.AggregateShareMessage;
 import org.mixvote.election.entry.BallotEntry;
+import org.mixvote.election.entry.CloseConfirmationEntry;
 import org.mixvote.election.entry.CommitmentMessage;
 import org.mixvote.election.entry.ComplaintMessage;
 import org.mixvote.election.entry.ConfirmationMessage;
@@ -33,7 +32,6 @@ import org.mixvote.election.entry.ReadyMessage;
 import org.mixvote.election.entry.ReissueEntry;
 import org.mixvote.election.entry.RescheduleEntry;
 import org.mixvote.election.entry.ResultMessage;
-import org.mixvote.election.entry.ShareShard;
 import org.mixvote.election.entry.ShuffleMessage;
 import org.mixvote.election.entry.TrusteeEntry;
 import org.mixvote.election.entry.TrusteeMessage;
@@ -130,18 +128,21 @@ final class Fold {
   }
 
   private void applyTick(Tick tick) {
-    long previousUptimeMs = clock.uptimeMs();
+    BoardClock previousClock = clock;
     clock = clock.withTick(tick, manifest.getTimeouts().maximumTickGapMs());
     if (schedule.hasClosed()) {
       cascade =
-          cascade.map(current -> current.withTick(clock, clock.uptimeMs() - previousUptimeMs));
+          cascade.map(
+              current -> current.withTick(clock, clock.uptimeMs() - previousClock.uptimeMs()));
       return;
     }
     ElectionSnapshot previous = toSnapshot();
-    schedule = schedule.withTick(clock.timeMs(), previous.isKeyConfirmed());
+    updateSchedule(
+        schedule.withTick(previousClock, clock, manifest.getRules(), previous.isKeyConfirmed()));
     if (schedule.hasClosed()) {
-      startCascade();
-    } else if (!schedule.hasOpened()) {
+      return;
+    }
+    if (!schedule.hasOpened()) {
       mixerCeremony = mixerCeremony.withTick(clock);
       replicaCeremony = replicaCeremony.withTick(clock);
     } else if (ballotContext.isEmpty()) {
@@ -150,8 +151,10 @@ final class Fold {
     }
   }
 
-  private void startCascade() {
-    if (turnout.voterCount() >= manifest.getMinimumBallotCount()) {
+  /** Replaces a schedule that has not closed, and starts the cascade if {@code next} has. */
+  private void updateSchedule(Schedule next) {
+    schedule = next;
+    if (next.hasClosed() && turnout.voterCount() >= manifest.getMinimumBallotCount()) {
       CascadeInput input = ballotBox.createCascadeInput(turnout.voterCount());
       cascade = Optional.of(new Cascade(manifest, input, commitments, clock.timeMs()));
     }
@@ -166,7 +169,11 @@ final class Fold {
         ballotBox.reissueCredential(reissue);
       }
       case RescheduleEntry signed ->
-          schedule = schedule.withReschedule(signed.reschedule(), manifest.isRehearsal());
+          updateSchedule(
+              schedule.withReschedule(signed.reschedule(), clock.timeMs(), manifest.isRehearsal()));
+      case CloseConfirmationEntry confirmation ->
+          updateSchedule(
+              schedule.withCloseConfirmation(confirmation.suspendedTimeMs(), clock.timeMs()));
       case TrusteeEntry signed -> {
         requireFirstEntryHash(signed.firstEntryHash());
         applyMessage(
@@ -194,7 +201,7 @@ final class Fold {
     TrusteeId author = entry.author();
     switch (entry.message()) {
       case DealMessage(Deal deal) ->
-          updateCeremony(author, ceremony -> ceremony.withDeal(author, deal, clock));
+          updateCeremony(author, ceremony -> ceremony.withDeal(entry.withMessage(deal), clock));
       case ComplaintMessage(Complaint complaint) ->
           updateCeremony(author, ceremony -> ceremony.withComplaint(author, complaint, clock));
       case ConfirmationMessage message ->
@@ -202,45 +209,23 @@ final class Fold {
       case CommitmentMessage message -> applyCommitment(entry.withMessage(message));
       case VerdictMessage message -> applyVerdict(entry.withMessage(message));
       case ReadyMessage message -> {
-        requireShapes(message, BlobShape.ofReady(manifest.getRollSize()));
+        BlobShape.requireShapes(message, BlobShape.ofReady(manifest.getRollSize()));
         cascade = Optional.of(requireCascade().withReady(author, message, clock));
       }
       case ShuffleMessage message -> {
         Cascade current = requireCascade();
-        requireShapes(message, BlobShape.ofShuffle(turnout.voterCount()));
+        BlobShape.requireShapes(message, BlobShape.ofShuffle(turnout.voterCount()));
         cascade = Optional.of(current.withShuffle(entry.withMessage(message)));
       }
-      case DecryptionShareMessage message -> {
-        requireSealedList(message.listHash());
-        requireShapes(
-            message.shards().stream().map(ShareShard::points).toList(),
-            toSnapshot().getShards().stream()
-                .map(shard -> BlobShape.of(RecordLayout.DECRYPTION_SHARE, shard.size()))
-                .toList());
-        count = count.withShare(entry.withMessage(message));
-      }
-      case PlaintextsMessage message -> {
-        requireSealedList(message.listHash());
-        int shardSize = requireShard(message.shardIndex()).size();
-        requireShapes(message, List.of(BlobShape.of(RecordLayout.PLAINTEXTS, shardSize)));
-        count = count.withPlaintexts(entry.withMessage(message), manifest);
-      }
-      case AggregateShareMessage message -> {
-        requireSealedList(message.listHash());
-        count = count.withAggregateShare(entry.withMessage(message));
-      }
-      case AccusationMessage message -> {
-        requireCascade();
-        requireShard(message.shardIndex());
-        count = count.withAccusation(entry.withMessage(message));
-      }
-      case ResultMessage message -> {
-        requireSealedList(message.listHash());
-        int shardCount = toSnapshot().getShards().size();
-        count =
-            count.withResult(
-                entry.withMessage(message), manifest, turnout.voterCount(), shardCount);
-      }
+      case DecryptionShareMessage message ->
+          count = openDecryption().addShare(entry.withMessage(message));
+      case PlaintextsMessage message ->
+          count = openDecryption().addPlaintexts(entry.withMessage(message));
+      case AggregateShareMessage message ->
+          count = openDecryption().addAggregateShare(entry.withMessage(message));
+      case AccusationMessage message ->
+          count = openDecryption().addAccusation(entry.withMessage(message));
+      case ResultMessage message -> count = openDecryption().addResult(entry.withMessage(message));
     }
   }
 
@@ -251,8 +236,7 @@ final class Fold {
   }
 
   private void updateCeremony(TrusteeId author, UnaryOperator<Ceremony> transition) {
-    rejectIf(
-        schedule.hasOpened() || schedule.hasClosed(), OBSOLETE, () -> "the key ceremony has ended");
+    rejectIf(!toSnapshot().admitsCeremonyEntries(), OBSOLETE, () -> "the key ceremony has ended");
     if (author.isMixer()) {
       mixerCeremony = transition.apply(mixerCeremony);
     } else {
@@ -266,7 +250,7 @@ final class Fold {
         commitments.containsKey(entry.author()),
         DUPLICATE,
         () -> entry.author() + " has already posted a commitment");
-    requireShapes(entry.message(), BlobShape.ofCommitment(manifest.getRollSize()));
+    BlobShape.requireShapes(entry.message(), BlobShape.ofCommitment(manifest.getRollSize()));
     putCommitment(Review.createPending(VerdictSubject.COMMITMENT, entry));
   }
 
@@ -314,35 +298,8 @@ final class Fold {
     return cascade.orElseThrow();
   }
 
-  private void requireSealedList(Hash listHash) {
-    Optional<Hash> sealedHash = requireCascade().getSealedListHash();
-    rejectIf(sealedHash.isEmpty(), PREMATURE, () -> "the cascade is not sealed");
-    rejectIf(
-        !listHash.equals(sealedHash.orElseThrow()),
-        INVALID_CONTENT,
-        () ->
-            "listHash is %s, but the sealed list is %s"
-                .formatted(listHash, sealedHash.orElseThrow()));
-  }
-
-  private IndexRange requireShard(int shardIndex) {
-    List<IndexRange> shards = toSnapshot().getShards();
-    rejectIf(
-        shardIndex >= shards.size(),
-        INVALID_CONTENT,
-        () -> "shardIndex is %s, but there are %s shards".formatted(shardIndex, shards.size()));
-    return shards.get(shardIndex);
-  }
-
-  private static void requireShapes(TrusteeMessage message, List<BlobShape> expected) {
-    requireShapes(message.getBlobs().stream().map(StoredBlob::reference).toList(), expected);
-  }
-
-  private static void requireShapes(List<BlobReference> references, List<BlobShape> expected) {
-    List<BlobShape> actual = references.stream().map(BlobShape::of).toList();
-    rejectIf(
-        !actual.equals(expected),
-        INVALID_CONTENT,
-        () -> "the entry names %s, expected %s".formatted(actual, expected));
+  private DecryptionRules openDecryption() {
+    requireCascade();
+    return new DecryptionRules(toSnapshot());
   }
 }

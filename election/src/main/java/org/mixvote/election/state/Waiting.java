@@ -44,6 +44,15 @@ public record Waiting(List<TrusteeId> trustees, long sinceTimeMs, String nextSte
               List.of(),
               schedule.openedTimeMs().orElseThrow(),
               "polls close at " + Instant.ofEpochMilli(schedule.closingTimeMs()));
+      case SUSPENDED ->
+          new Waiting(
+              List.of(),
+              schedule.suspendedTimeMs().orElseThrow(),
+              "an outage has suspended the polls; they close after another %s s of board uptime, unless %s replica operators postpone or confirm the close"
+                  .formatted(
+                      Math.ceilDiv(
+                          schedule.windowEndUptimeMs() - snapshot.clock().uptimeMs(), 1000),
+                      snapshot.manifest().getLogIdentity().getQuorumSize()));
       case MIXING -> describeMixing(snapshot, snapshot.cascade().orElseThrow());
       case DECRYPTION -> describeDecryption(snapshot);
       case FINISHED -> describeEnd(snapshot);
@@ -67,6 +76,10 @@ public record Waiting(List<TrusteeId> trustees, long sinceTimeMs, String nextSte
                     snapshot.manifest().getTimeouts().ceremonyTimeoutMs(),
                     snapshot.manifest().getCommittee(role).ceremonyFloor()));
       }
+    }
+    long keyDeadlineMs = snapshot.manifest().getRules().keyDeadlineMs();
+    if (snapshot.clock().timeMs() < keyDeadlineMs) {
+      steps.add("no step times out before " + Instant.ofEpochMilli(keyDeadlineMs));
     }
     return new Waiting(List.copyOf(trustees), sinceTimeMs, String.join("; ", steps));
   }

@@ -1,8 +1,11 @@
 package org.mixvote.election.verification;
 
+import java.util.List;
+import java.util.stream.Stream;
 import org.mixvote.common.VerificationException;
 import org.mixvote.election.entry.Logged;
 import org.mixvote.election.participant.TrusteeId;
+import org.mixvote.election.state.ElectionSnapshot;
 
 /** A signed entry of {@code trustee} that fails the check {@code checkName}. */
 public record Misconduct(TrusteeId trustee, String checkName, String message) {
@@ -11,5 +14,19 @@ public record Misconduct(TrusteeId trustee, String checkName, String message) {
         entry.author(),
         defect.getCheckName(),
         "log entry " + entry.logIndex() + ": " + defect.getMessage());
+  }
+
+  /** Lists each deal that a complaint proved invalid, whether or not its dealer was removed. */
+  public static List<Misconduct> listInvalidDeals(ElectionSnapshot snapshot) {
+    return Stream.of(snapshot.mixerCeremony(), snapshot.replicaCeremony())
+        .flatMap(ceremony -> ceremony.getInvalidDeals().values().stream())
+        .map(
+            deal ->
+                new Misconduct(
+                    deal.dealer(),
+                    "dkg.share",
+                    "log entry %s: dkg.share: complaints prove invalid shares for the members %s"
+                        .formatted(deal.logIndex(), deal.complainers())))
+        .toList();
   }
 }

@@ -222,7 +222,7 @@ public final class TranscriptVerifier {
               .formatted(snapshot.logSize(), snapshot.getPhase()));
     }
     verifyRoll();
-    List<Misconduct> misconduct = new ArrayList<>();
+    List<Misconduct> misconduct = new ArrayList<>(Misconduct.listInvalidDeals(snapshot));
     for (Review<?> review : listReviews(snapshot).toList()) {
       ReviewFinding finding = checkReview(snapshot, review);
       finding.requireAgreement();

@@ -12,6 +12,10 @@ import static org.mixvote.election.state.rejection.RejectionCode.OBSOLETE;
 import static org.mixvote.election.state.rejection.RejectionCode.PREMATURE;
 import static org.mixvote.election.state.rejection.RejectionCode.UNAUTHORIZED;
 
+import java.time.OffsetDateTime;
+import java.util.List;
+import java.util.TreeSet;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.mixvote.common.Hash;
 import org.mixvote.election.entry.ComplaintMessage;
@@ -19,7 +23,10 @@ import org.mixvote.election.entry.ConfirmationMessage;
 import org.mixvote.election.entry.DealMessage;
 import org.mixvote.election.state.ceremony.Ceremony;
 import org.mixvote.election.state.ceremony.CeremonyPhase;
+import org.mixvote.election.state.ceremony.InvalidDeal;
+import org.mixvote.election.state.rejection.Rejection;
 import org.mixvote.election.testing.ElectionDriver;
+import org.mixvote.election.testing.TestElection;
 import org.mixvote.math.Point;
 
 class CeremonyTest {
@@ -94,7 +101,7 @@ class CeremonyTest {
     driver.advanceUptime(TIMEOUT_MS);
     postConfirmations(0, 1, 2, 3, 4);
     assertThat(driver.findRejection(ofReplica(5), ELECTION.createDeal(ofReplica(5))))
-        .contains(PREMATURE);
+        .contains(OBSOLETE);
   }
 
   @Test
@@ -134,21 +141,73 @@ class CeremonyTest {
   }
 
   @Test
-  void lateComplaintChangesTheKeyAndDelaysTheOpening() {
+  void complaintAgainstAConfirmedKeyOnlyNamesTheDealer() {
     postCheatingDeal(6);
     driver.completeCeremony();
-    Point firstKey = driver.getSnapshot().getElectionKey().orElseThrow();
+    Point confirmedKey = driver.getSnapshot().getElectionKey().orElseThrow();
     ComplaintMessage complaint = createComplaint(6);
+
     driver.postMessage(ofReplica(0), complaint);
+    driver.appendTick(driver.getSnapshot().schedule().openingTimeMs());
+
+    assertThat(driver.getSnapshot().getPhase()).isEqualTo(Phase.VOTING);
+    assertThat(driver.getSnapshot().getElectionKey()).contains(confirmedKey);
+    assertThat(getCeremony().getRemovedDealers()).isEmpty();
+    assertThat(getCeremony().getInvalidDeals().values())
+        .containsExactly(new InvalidDeal(ofReplica(6), 1, new TreeSet<>(List.of(0))));
+    assertThat(driver.findRejection(ofReplica(0), complaint)).contains(DUPLICATE);
+  }
+
+  @Test
+  void complaintBeforeConfirmationRemovesTheDealerForGood() {
+    postCheatingDeal(6);
+    ComplaintMessage complaint = createComplaint(6);
+
+    driver.postMessage(ofReplica(0), complaint);
+
     assertThat(getCeremony().getRemovedDealers()).containsExactly(6);
+    assertThat(getCeremony().hasLostShare(0)).isFalse();
     assertThat(driver.findRejection(ofReplica(0), complaint)).contains(OBSOLETE);
     assertThat(driver.findRejection(ofReplica(6), ELECTION.createDeal(ofReplica(6))))
         .contains(DUPLICATE);
-    driver.appendTick(driver.getSnapshot().schedule().openingTimeMs());
-    assertThat(driver.getSnapshot().getPhase()).isEqualTo(Phase.KEY_CEREMONY);
-    driver.openPolls();
-    assertThat(driver.getSnapshot().getBallotContext().orElseThrow().electionKey())
-        .isNotEqualTo(firstKey);
+  }
+
+  @Test
+  void noStepTimesOutBeforeTheKeyDeadline() {
+    OffsetDateTime deadline = TestElection.OPENING_TIME.minusHours(1);
+    TestElection election =
+        Scenarios.createElection(
+            builder ->
+                builder.setRuleSettings(TestElection.RULE_SETTINGS.withKeyDeadline(deadline)));
+    ElectionDriver early = new ElectionDriver(election);
+    Stream.concat(Scenarios.MIXERS.stream(), Scenarios.REPLICAS.stream().limit(5))
+        .forEach(dealer -> early.postMessage(dealer, election.createDeal(dealer)));
+
+    early.advanceUptime(2 * TIMEOUT_MS);
+    early.appendTick(deadline.toInstant().toEpochMilli() - 1);
+    assertThat(early.getSnapshot().mixerCeremony().getPhase()).isEqualTo(CeremonyPhase.CONFIRMING);
+    assertThat(early.getSnapshot().replicaCeremony().getPhase()).isEqualTo(CeremonyPhase.DEALING);
+
+    early.advanceUptime(1);
+    assertThat(early.getSnapshot().replicaCeremony().getPhase())
+        .isEqualTo(CeremonyPhase.CONFIRMING);
+  }
+
+  @Test
+  void version1ComplaintUndoesAConfirmedKeyUntilPollsOpen() {
+    TestElection election = new TestElection(4, 1, 1, builder -> builder.setRuleSettings(null));
+    DealMessage deal = election.createCheatingDeal(ofReplica(3));
+    ComplaintMessage complaint = election.createComplaint(ofReplica(0), 3, deal.deal());
+    ElectionDriver stored = new ElectionDriver(election);
+    stored.postMessage(ofReplica(3), deal);
+    stored.completeCeremony();
+    ElectionDriver opened = new ElectionDriver(election, stored.getLog());
+    opened.openPolls();
+
+    stored.postMessage(ofReplica(0), complaint);
+
+    assertThat(stored.getSnapshot().getPhase()).isEqualTo(Phase.KEY_CEREMONY);
+    assertThat(opened.findRejection(ofReplica(0), complaint)).contains(OBSOLETE);
   }
 
   @Test
@@ -163,10 +222,23 @@ class CeremonyTest {
   }
 
   @Test
-  void keyIsFinalOncePollsOpen() {
+  void complaintAfterTheOpeningShowsTheLostShare() {
     postCheatingDeal(6);
     driver.openPolls();
-    assertThat(driver.findRejection(ofReplica(0), createComplaint(6))).contains(OBSOLETE);
+    driver.postMessage(ofReplica(0), createComplaint(6));
+
+    assertThat(getCeremony().hasLostShare(0)).isTrue();
+    assertThat(getCeremony().hasLostShare(1)).isFalse();
+  }
+
+  @Test
+  void preverificationRefusesAFalseComplaint() {
+    driver.openPolls();
+    byte[] entry = ELECTION.signEntry(ofReplica(0), createComplaint(1));
+
+    assertThat(driver.getState().preverify(List.of(entry)).values())
+        .extracting(Rejection::code)
+        .containsExactly(INVALID_PROOF);
   }
 
   private Ceremony getCeremony() {

@@ -21,11 +21,13 @@ import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import java.util.Set;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.mixvote.common.Hash;
 import org.mixvote.election.entry.AccusationMessage;
+import org.mixvote.election.entry.BallotEntry;
 import org.mixvote.election.entry.DealMessage;
 import org.mixvote.election.entry.ElectionEntry;
 import org.mixvote.election.entry.Reschedule;
@@ -47,7 +49,7 @@ class CompleteLogTest {
   void everyEntryTypeRoundTrips() {
     List<byte[]> entries =
         LOG.stream().filter(entry -> entry[0] >= LogEntries.FIRST_APPLICATION_TYPE).toList();
-    assertThat(entries.stream().map(entry -> entry[0]).distinct()).hasSize(15);
+    assertThat(entries.stream().map(entry -> entry[0]).distinct()).hasSize(16);
     entries.forEach(entry -> assertThat(ElectionEntry.fromEntry(entry).toEntry()).isEqualTo(entry));
   }
 
@@ -72,10 +74,12 @@ class CompleteLogTest {
       if (entry[0] >= LogEntries.FIRST_APPLICATION_TYPE) {
         logged.add(entry);
       }
+      // While polls are suspended, no ballot is refused finally.
+      boolean isSuspended = state.getSnapshot().schedule().isSuspended();
       logged.forEach(
           replayed ->
               assertThat(state.beginSpeculation().tryAppend(replayed).map(Rejection::isPermanent))
-                  .contains(true));
+                  .contains(!(isSuspended && BallotEntry.isBallot(replayed))));
     }
   }
 
@@ -193,7 +197,9 @@ class CompleteLogTest {
     driver.appendEntry(ELECTION.createReissue(5, 0, 1));
     MIXERS.forEach(mixer -> driver.decideCommitment(mixer, true));
     driver.castBallot(0, 2);
-    Scenarios.castAndClose(driver);
+    IntStream.range(0, Scenarios.BALLOT_COUNT).forEach(index -> driver.castBallot(index, 1));
+    driver.appendTick(schedule.closingTimeMs() + 1);
+    driver.appendEntry(ELECTION.signCloseConfirmation(schedule.closingTimeMs() + 1));
     driver.postReady(ofMixer(0));
     driver.expireLease();
     driver.completeSteps(MIXERS);

@@ -52,13 +52,16 @@ class ElectionStateTest {
     future.castBallot(4, 2);
     future.appendEntry(ELECTION.createReissue(0, 0, 1));
     List<byte[]> block = future.getLog().subList(driver.getLog().size(), future.getLog().size());
+    int openLogSize = future.getLog().size();
     future.closePolls();
 
     Speculation speculation = state.beginSpeculation();
     block.forEach(entry -> assertThat(speculation.tryAppend(entry)).isEmpty());
     assertThat(speculation.tryAppend(conflicting.toEntry()).map(Rejection::code))
         .contains(REVOKED_CREDENTIAL);
-    assertThat(speculation.tryAppend(future.getLog().getLast())).isEmpty();
+    future.getLog().stream()
+        .skip(openLogSize)
+        .forEach(tick -> assertThat(speculation.tryAppend(tick)).isEmpty());
     assertThat(speculation.getSnapshot().logSize()).isEqualTo(future.getLog().size());
     assertThat(speculation.getSnapshot().cascade().orElseThrow().getInput().getHash())
         .isEqualTo(future.getCascade().getInput().getHash());

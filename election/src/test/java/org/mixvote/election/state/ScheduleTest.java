@@ -2,6 +2,7 @@ package org.mixvote.election.state;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.within;
 import static org.mixvote.election.participant.TrusteeId.ofMixer;
 import static org.mixvote.election.state.Scenarios.BALLOT_COUNT;
 import static org.mixvote.election.state.Scenarios.ELECTION;
@@ -16,6 +17,8 @@ import static org.mixvote.election.state.rejection.RejectionCode.PREMATURE;
 
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.mixvote.common.Hash;
 import org.mixvote.election.entry.BallotEntry;
 import org.mixvote.election.entry.Reschedule;
@@ -86,6 +89,27 @@ class ScheduleTest {
         .hasMessageContaining("before the board time");
   }
 
+  /**
+   * The leader jumps to the upper bound of the skew, and then adds 1 ms until it is at the lower.
+   */
+  @ParameterizedTest
+  @ValueSource(longs = {25, 1000, 2499, 3000})
+  void leaderCannotSlowTheUptime(long blockIntervalMs) {
+    long skewMs = MANIFEST.getTimeouts().clockSkewMs();
+    long startUptimeMs = driver.getSnapshot().clock().uptimeMs();
+    long trueTimeMs = openingTimeMs;
+
+    while (trueTimeMs < openingTimeMs + 600_000) {
+      trueTimeMs += blockIntervalMs;
+      long earliestTimeMs = driver.getSnapshot().clock().timeMs() + 1;
+      driver.appendTick(
+          earliestTimeMs >= trueTimeMs - skewMs ? earliestTimeMs : trueTimeMs + skewMs);
+    }
+
+    assertThat(driver.getSnapshot().clock().uptimeMs() - startUptimeMs)
+        .isCloseTo(trueTimeMs - openingTimeMs, within(skewMs));
+  }
+
   @Test
   void quorumPostponesTheClose() {
     RescheduleEntry entry =
@@ -96,6 +120,7 @@ class ScheduleTest {
         .contains(INVALID_SIGNATURE);
     driver.appendEntry(entry);
     assertThat(driver.findRejection(entry)).contains(OBSOLETE);
+    driver.appendTick(closingTimeMs - MANIFEST.getRules().suspensionWindowMs());
     driver.appendTick(closingTimeMs + 999);
     assertThat(driver.getSnapshot().getPhase()).isEqualTo(Phase.VOTING);
     driver.appendTick(closingTimeMs + 1000);

@@ -130,11 +130,17 @@ public final class ElectionDriver {
 
   public void openPolls() {
     completeCeremony();
-    appendTick(getSnapshot().schedule().openingTimeMs());
+    appendTick(Math.max(getSnapshot().schedule().openingTimeMs(), getSnapshot().clock().timeMs()));
   }
 
+  /** Skips to the closing time. That is an outage, so its suspension window elapses as well. */
   public void closePolls() {
-    appendTick(getSnapshot().schedule().closingTimeMs());
+    long closingTimeMs = getSnapshot().schedule().closingTimeMs();
+    long windowMs = manifest.getRules().suspensionWindowMs();
+    if (getSnapshot().clock().timeMs() < closingTimeMs - windowMs) {
+      appendTick(closingTimeMs - windowMs);
+    }
+    advanceUptime(windowMs);
   }
 
   /** Encrypts {@code answers}, each 0 for blank or a choice index plus 1. */

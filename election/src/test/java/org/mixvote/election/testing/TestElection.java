@@ -4,10 +4,10 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.time.OffsetDateTime;
 import java.util.ArrayList;
-import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Function;
+import java.util.function.IntPredicate;
 import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 import org.mixvote.common.ByteWriter;
@@ -18,6 +18,7 @@ import org.mixvote.crypto.dkg.Complaint;
 import org.mixvote.crypto.dkg.Deal;
 import org.mixvote.crypto.dkg.DkgParameters;
 import org.mixvote.crypto.secret.SecretSeed;
+import org.mixvote.election.entry.CloseConfirmationEntry;
 import org.mixvote.election.entry.ComplaintMessage;
 import org.mixvote.election.entry.DealMessage;
 import org.mixvote.election.entry.ReissueEntry;
@@ -56,10 +57,11 @@ public final class TestElection {
       OffsetDateTime.parse("2030-06-02T06:00:00+02:00");
   public static final OffsetDateTime CLOSING_TIME = OPENING_TIME.plusHours(14);
 
-  /** The key deadline precedes every clock that a test uses. */
+  /** The key deadline precedes every test's clock, and one tick can cross the suspension window. */
   public static final RuleSettings RULE_SETTINGS =
       RuleSettings.createDefault(OPENING_TIME)
-          .withKeyDeadline(OffsetDateTime.parse("1970-01-01T00:00:00Z"));
+          .withKeyDeadline(OffsetDateTime.parse("1970-01-01T00:00:00Z"))
+          .withSuspensionWindowMs(5000);
 
   private static final Hash NONCE = Hash.compute("test nonce".getBytes(UTF_8));
   private static final int REGISTRAR_COUNT = 2;
@@ -162,13 +164,27 @@ public final class TestElection {
 
   /** Returns a deal that passes the public checks, but in which every share is wrong. */
   public DealMessage createCheatingDeal(TrusteeId dealer) {
+    return createCheatingDeal(dealer, _ -> true);
+  }
+
+  /** Returns a deal in which only the share of {@code victimIndex} is wrong. */
+  public DealMessage createCheatingDeal(TrusteeId dealer, int victimIndex) {
+    return createCheatingDeal(dealer, index -> index == victimIndex);
+  }
+
+  /** The polynomial is the constant 1. */
+  private DealMessage createCheatingDeal(TrusteeId dealer, IntPredicate isVictim) {
     DkgParameters parameters = manifest.getDkgParameters(dealer.role());
     return new DealMessage(
         Deal.fromSecrets(
             parameters,
             dealer.index(),
-            Collections.nCopies(parameters.threshold(), Scalar.ONE),
-            Collections.nCopies(parameters.getMemberCount(), Scalar.ZERO),
+            IntStream.range(0, parameters.threshold())
+                .mapToObj(degree -> degree == 0 ? Scalar.ONE : Scalar.ZERO)
+                .toList(),
+            IntStream.range(0, parameters.getMemberCount())
+                .mapToObj(index -> isVictim.test(index) ? Scalar.ZERO : Scalar.ONE)
+                .toList(),
             Scalar.of(7)));
   }
 
@@ -199,6 +215,17 @@ public final class TestElection {
   /** Signs {@code reschedule} with the smallest quorum. */
   public RescheduleEntry signReschedule(Reschedule reschedule) {
     return new RescheduleEntry(reschedule, signWithQuorum(key -> reschedule.sign(manifest, key)));
+  }
+
+  /** Confirms the close of the polls that were suspended at {@code suspendedTimeMs}. */
+  public CloseConfirmationEntry signCloseConfirmation(long suspendedTimeMs) {
+    byte[] message = CloseConfirmationEntry.buildSignedMessage(manifest, suspendedTimeMs);
+    return new CloseConfirmationEntry(
+        suspendedTimeMs,
+        signWithQuorum(
+            key ->
+                new ReplicaSignature(
+                    manifest.requireIndex(key), key.getSigningKey().sign(message))));
   }
 
   /** Acknowledges {@code reference} with the smallest quorum, without storing anything. */

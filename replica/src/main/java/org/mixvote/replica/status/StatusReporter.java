@@ -96,6 +96,10 @@ public final class StatusReporter {
   private static String describeCeremonyProgress(Ceremony ceremony, int memberIndex) {
     if (ceremony.getRemovedDealers().contains(memberIndex)) {
       return "removed";
+    } else if (ceremony.hasLostShare(memberIndex)) {
+      return "share_lost";
+    } else if (ceremony.getInvalidDeals().containsKey(memberIndex)) {
+      return "accused";
     } else if (ceremony.getConfirmers().contains(memberIndex)) {
       return "confirmed";
     }

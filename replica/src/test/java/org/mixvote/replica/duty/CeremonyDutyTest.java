@@ -5,13 +5,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.util.List;
 import java.util.Optional;
 import org.junit.jupiter.api.Test;
-import org.mixvote.crypto.dkg.Deal;
 import org.mixvote.election.entry.DealMessage;
 import org.mixvote.election.entry.DecryptionShareMessage;
-import org.mixvote.election.participant.Role;
 import org.mixvote.election.participant.TrusteeId;
+import org.mixvote.election.testing.ElectionDriver;
+import org.mixvote.election.testing.TestElection;
+import org.mixvote.election.verification.Misconduct;
+import org.mixvote.election.verification.TranscriptReport;
 import org.mixvote.math.Point;
-import org.mixvote.math.Scalar;
 
 class CeremonyDutyTest extends TrusteeFixture {
   @Test
@@ -28,16 +29,29 @@ class CeremonyDutyTest extends TrusteeFixture {
   }
 
   @Test
-  void factorsAreRecomputedAfterALateComplaintChangesTheKey() throws Exception {
-    // The polynomial is the constant 1, so only the share of the absent mixer 3 is invalid.
-    Deal deal =
-        Deal.fromSecrets(
-            MANIFEST.getDkgParameters(Role.MIXER),
-            2,
-            List.of(Scalar.ONE, Scalar.ZERO, Scalar.ZERO),
-            List.of(Scalar.ONE, Scalar.ONE, Scalar.ONE, Scalar.ZERO),
-            Scalar.of(7));
-    replaceDeal(MIXERS.get(2), new DealMessage(deal));
+  void mixerThatReturnsAfterTheOpeningNamesTheDealerAndStillShuffles() throws Exception {
+    replaceDeal(MIXERS.get(2), election.createCheatingDeal(MIXERS.get(2), 3));
+    startTrusteesExcept(MIXERS.get(3));
+    completeCeremonyWithThreeMixers();
+    awaitPrecomputation();
+    board.updateLog(ElectionDriver::openPolls);
+
+    startTrustee(MIXERS.get(3));
+    waitUntil(() -> getMixerCeremony().hasLostShare(3));
+    runVoting();
+
+    TranscriptReport report = awaitCorrectResult();
+    assertThat(report.acceptedShuffles()).containsExactlyInAnyOrderElementsOf(MIXERS);
+    assertThat(report.misconduct()).extracting(Misconduct::trustee).containsExactly(MIXERS.get(2));
+  }
+
+  @Test
+  void factorsAreRecomputedAfterALateComplaintChangesAVersion1Key() throws Exception {
+    election =
+        new TestElection(
+            4, 4, 13, builder -> builder.setTimeouts(MANIFEST.getTimeouts()).setRuleSettings(null));
+    board = new InMemoryBoard(election);
+    replaceDeal(MIXERS.get(2), election.createCheatingDeal(MIXERS.get(2), 3));
     startTrusteesExcept(MIXERS.get(3));
     completeCeremonyWithThreeMixers();
     awaitPrecomputation();

@@ -59,6 +59,7 @@ abstract class TrusteeFixture {
 
   @TempDir Path rootDirectory;
 
+  TestElection election = ELECTION;
   InMemoryBoard board = new InMemoryBoard(ELECTION);
   final Map<TrusteeId, Trustee> trustees = new HashMap<>();
   final Map<TrusteeId, Boolean> shareChecks = new ConcurrentHashMap<>();
@@ -96,7 +97,11 @@ abstract class TrusteeFixture {
                     context, localBoard, isComplete -> shareChecks.put(trustee, isComplete));
     return Trustee.start(
         new TrusteeOptions(
-            MANIFEST, ELECTION.getKey(trustee), directory, interceptor.toDecorator(), duties),
+            election.getManifest(),
+            election.getKey(trustee),
+            directory,
+            interceptor.toDecorator(),
+            duties),
         localBoard);
   }
 
@@ -162,7 +167,7 @@ abstract class TrusteeFixture {
   TranscriptReport awaitCorrectResult() throws InterruptedException {
     waitUntil(() -> board.getSnapshot().getOutcome().isPresent());
     TranscriptReport report =
-        new TranscriptVerifier(MANIFEST, board::openBlob, Optional.empty())
+        new TranscriptVerifier(election.getManifest(), board::openBlob, Optional.empty())
             .verifyTranscript(board.getSnapshot());
     assertThat(report.tally())
         .contains(new Tally(BALLOT_COUNT, 0, List.of(new QuestionTally(List.of(4L, 3L), 4))));

@@ -10,6 +10,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import org.bouncycastle.math.ec.ECPoint;
@@ -20,7 +21,6 @@ import org.mixvote.testkit.history.format.Ciphertexts;
 import org.mixvote.testkit.history.format.Entry;
 import org.mixvote.testkit.history.format.Fields;
 import org.mixvote.testkit.history.format.Group;
-import org.mixvote.testkit.history.format.Rules;
 import org.mixvote.testkit.history.format.Trustee;
 import org.mixvote.testkit.history.proof.SigmaProofs;
 
@@ -37,26 +37,26 @@ final class ElectionModel {
 
   private final Archive archive;
   private final Violations violations;
+  private final ScheduleModel schedule;
+  private final Map<String, CeremonyModel> ceremonies = new HashMap<>();
   private final byte[] credentialKeys;
   private final Set<String> ephemeralKeys = new HashSet<>();
   private final Map<Integer, Set<ECPoint>> replacedKeysByVoter = new HashMap<>();
   private final Map<Integer, Long> nextRevoteTimesByVoter = new HashMap<>();
   private byte[] input = new byte[0];
   private String inputHash = "";
-  private boolean closed;
-  private int rescheduleCount;
-  private long boardTimeMs;
-  private long openingTimeMs;
-  private long closingTimeMs;
 
   ElectionModel(Archive archive, Violations violations) {
     this.archive = archive;
     this.violations = violations;
     cascade = new CascadeModel(archive, violations);
     credentialKeys = archive.readBlob(archive.manifest.requiredAt("/roll/hash").asText());
-    openingTimeMs = Rules.parseTime(archive.manifest.required("opening_time"));
-    closingTimeMs = Rules.parseTime(archive.manifest.required("closing_time"));
+    schedule = new ScheduleModel(archive, violations);
+    for (String role : List.of(Trustee.MIXER, Trustee.REPLICA)) {
+      ceremonies.put(role, new CeremonyModel(archive, role, schedule, violations));
+    }
     archive.entries.forEach(this::applyEntry);
+    ceremonies.values().forEach(ceremony -> dealCommitments.putAll(ceremony.dealCommitments));
   }
 
   List<Entry> listEntries(int type) {
@@ -79,7 +79,7 @@ final class ElectionModel {
     ECPoint key = body.readPoint();
     Entry current = currentBallots.get(voter);
     return switch (code) {
-      case "polls_closed" -> closed;
+      case "polls_closed" -> schedule.closed;
       case "already_voted" -> current != null && !isRevotingAllowed();
       case "stale_replaced_hash" -> current != null && !body.readHash().equals(current.computeId());
       case "revoked_credential" -> replacedKeysByVoter.getOrDefault(voter, Set.of()).contains(key);
@@ -97,17 +97,20 @@ final class ElectionModel {
     violations.require(
         earlier == null || entry.getType() < Entry.BALLOT, Check.ENTRY_DUPLICATED, entry);
     violations.require(!entry.hasAuthor() || isSignedByAuthor(entry), Check.ENTRY_SIGNATURE, entry);
-    Fields body = entry.openBody();
+    boolean hadClosed = schedule.closed;
     switch (entry.getType()) {
       case Entry.TICK -> applyTick(entry);
       case Entry.BALLOT -> applyBallot(entry);
       case Entry.REISSUE -> applyReissue(entry);
-      case Entry.RESCHEDULE -> applyReschedule(entry);
-      case Entry.DEAL ->
-          dealCommitments.put(entry.getAuthor(), body.readPoints(body.readInteger(4)));
-      case Entry.COMPLAINT ->
-          dealCommitments.remove(new Trustee(entry.getAuthor().role(), body.readInteger(2)));
+      case Entry.RESCHEDULE -> schedule.applyReschedule(entry);
+      case Entry.CLOSE_CONFIRMATION -> schedule.applyCloseConfirmation(entry);
+      case Entry.DEAL -> getCeremony(entry).applyDeal(entry);
+      case Entry.COMPLAINT -> getCeremony(entry).applyComplaint(entry);
+      case Entry.CONFIRMATION -> getCeremony(entry).applyConfirmation(entry);
       default -> {}
+    }
+    if (schedule.closed && !hadClosed) {
+      closePolls();
     }
     cascade.applyEntry(entry);
   }
@@ -125,32 +128,42 @@ final class ElectionModel {
   }
 
   private void applyTick(Entry tick) {
-    long timeMs = tick.openBody().readLong();
-    violations.require(timeMs >= boardTimeMs, Check.TICK_ORDER, tick);
-    if (closed) {
-      cascade.advanceUptime(
-          Math.min(timeMs - boardTimeMs, archive.getTimeout("maximum_tick_gap_ms")));
-    } else if (timeMs >= closingTimeMs) {
-      closed = true;
-      ByteArrayOutputStream points = new ByteArrayOutputStream();
-      for (int offset : List.of(CIPHERTEXT_OFFSET, CIPHERTEXT_OFFSET + Group.POINT_SIZE)) {
-        for (Entry ballot : currentBallots.values()) {
-          points.writeBytes(ballot.openBody().skipBytes(offset).readBytes(Group.POINT_SIZE));
-        }
-      }
-      input = points.toByteArray();
-      inputHash = Archive.computeBlobId(Group.POINT_SIZE, input);
-      tooFewBallots =
-          currentBallots.size() < archive.manifest.required("minimum_ballot_count").asInt();
-      if (!tooFewBallots) {
-        cascade.startCascade(inputHash, currentBallots.size());
+    boolean hadClosed = schedule.closed;
+    long previousUptimeMs = schedule.uptimeMs;
+    schedule.applyTick(tick);
+    if (hadClosed) {
+      cascade.advanceUptime(schedule.uptimeMs - previousUptimeMs);
+    } else {
+      ceremonies.values().forEach(CeremonyModel::applyTick);
+    }
+  }
+
+  private void closePolls() {
+    ByteArrayOutputStream points = new ByteArrayOutputStream();
+    for (int offset : List.of(CIPHERTEXT_OFFSET, CIPHERTEXT_OFFSET + Group.POINT_SIZE)) {
+      for (Entry ballot : currentBallots.values()) {
+        points.writeBytes(ballot.openBody().skipBytes(offset).readBytes(Group.POINT_SIZE));
       }
     }
-    boardTimeMs = timeMs;
+    input = points.toByteArray();
+    inputHash = Archive.computeBlobId(Group.POINT_SIZE, input);
+    tooFewBallots =
+        currentBallots.size() < archive.manifest.required("minimum_ballot_count").asInt();
+    if (!tooFewBallots) {
+      cascade.startCascade(inputHash, currentBallots.size());
+    }
+  }
+
+  private CeremonyModel getCeremony(Entry entry) {
+    return Objects.requireNonNull(ceremonies.get(entry.getAuthor().role()));
   }
 
   private void applyBallot(Entry ballot) {
-    violations.require(!closed && boardTimeMs >= openingTimeMs, Check.BALLOT_OUTSIDE_POLLS, ballot);
+    violations.require(
+        schedule.admitsBallots()
+            && ceremonies.values().stream().allMatch(CeremonyModel::isConfirmed),
+        Check.BALLOT_OUTSIDE_POLLS,
+        ballot);
     Fields body = ballot.openBody();
     int voter = body.readInteger(4);
     violations.require(
@@ -161,7 +174,8 @@ final class ElectionModel {
     byte[] ephemeralKey =
         ballot.openBody().skipBytes(CIPHERTEXT_OFFSET).readBytes(Group.POINT_SIZE);
     violations.require(ephemeralKeys.add(Bytes.toHex(ephemeralKey)), Check.BALLOT_COPIED, ballot);
-    Entry replaced = closed ? currentBallots.get(voter) : currentBallots.put(voter, ballot);
+    Entry replaced =
+        schedule.closed ? currentBallots.get(voter) : currentBallots.put(voter, ballot);
     violations.require(
         body.readHash().equals(replaced == null ? "0".repeat(64) : replaced.computeId())
             && (replaced == null || isRevotingAllowed()),
@@ -176,29 +190,10 @@ final class ElectionModel {
     long intervalMs = archive.manifest.required("revote_interval_ms").asLong();
     long nextTimeMs = nextRevoteTimesByVoter.getOrDefault(voter, 0L);
     violations.require(
-        nextTimeMs - (REVOTE_BURST_SIZE - 1) * intervalMs <= boardTimeMs,
+        nextTimeMs - (REVOTE_BURST_SIZE - 1) * intervalMs <= schedule.boardTimeMs,
         Check.REVOTE_RATE_EXCEEDED,
         revote);
-    nextRevoteTimesByVoter.put(voter, Math.max(nextTimeMs, boardTimeMs) + intervalMs);
-  }
-
-  private void applyReschedule(Entry reschedule) {
-    Fields body = reschedule.openBody();
-    int sequenceNumber = body.readInteger(4);
-    long nextOpeningTimeMs = body.readLong();
-    long nextClosingTimeMs = body.readLong();
-    boolean isPostponement =
-        nextOpeningTimeMs == openingTimeMs && nextClosingTimeMs > closingTimeMs;
-    violations.require(
-        !closed
-            && sequenceNumber == rescheduleCount
-            && nextOpeningTimeMs <= nextClosingTimeMs
-            && (isPostponement || archive.manifest.required("rehearsal").asBoolean()),
-        Check.RESCHEDULE_INVALID,
-        reschedule);
-    rescheduleCount++;
-    openingTimeMs = nextOpeningTimeMs;
-    closingTimeMs = nextClosingTimeMs;
+    nextRevoteTimesByVoter.put(voter, Math.max(nextTimeMs, schedule.boardTimeMs) + intervalMs);
   }
 
   private Fields openCredentialKey(int voter) {
@@ -217,7 +212,7 @@ final class ElectionModel {
     Set<ECPoint> replacedKeys = replacedKeysByVoter.computeIfAbsent(voter, _ -> new HashSet<>());
     replacedKeys.add(replacedKey);
     violations.require(
-        !closed
+        !schedule.closed
             && replacedKey.equals(openCredentialKey(voter).readPoint())
             && !key.isInfinity()
             && !replacedKeys.contains(key),

@@ -16,7 +16,8 @@ import org.mixvote.testkit.history.proof.CeremonyProofs;
 import org.mixvote.testkit.history.proof.SigmaProofs;
 
 /**
- * Verifies the proofs and authorizations in ballots, deals, complaints, reissues and reschedules.
+ * Verifies the proofs and authorizations in ballots, deals, complaints, reissues and schedule
+ * changes.
  */
 record EntryChecker(Archive archive, ElectionModel election, Violations violations) {
   private static final int BALLOT_PROOF_OFFSET = 135;
@@ -30,7 +31,14 @@ record EntryChecker(Archive archive, ElectionModel election, Violations violatio
         Entry.BALLOT, Check.BALLOT_SIGNATURE, ballot -> hasValidSignature(ballot, electionKey));
     checkEach(Entry.BALLOT, Check.BALLOT_PROOF, ballot -> hasValidProof(ballot, electionKey));
     checkEach(Entry.REISSUE, Check.REISSUE_UNAUTHORIZED, this::isAuthorizedReissue);
-    checkEach(Entry.RESCHEDULE, Check.RESCHEDULE_UNAUTHORIZED, this::isAuthorizedReschedule);
+    checkEach(
+        Entry.RESCHEDULE,
+        Check.RESCHEDULE_UNAUTHORIZED,
+        entry -> isSignedByQuorum(entry, "reschedule", Integer.BYTES + 2 * Long.BYTES));
+    checkEach(
+        Entry.CLOSE_CONFIRMATION,
+        Check.CLOSE_CONFIRMATION_UNAUTHORIZED,
+        entry -> isSignedByQuorum(entry, "close-confirmation", Long.BYTES));
   }
 
   private void checkEach(int entryType, Check check, Predicate<Entry> isValid) {
@@ -94,13 +102,11 @@ record EntryChecker(Archive archive, ElectionModel election, Violations violatio
         && archive.isSignedBy(registrar, message, body.readBytes(Ed25519.SIGNATURE_SIZE));
   }
 
-  private boolean isAuthorizedReschedule(Entry reschedule) {
-    Fields body = reschedule.openBody();
+  private boolean isSignedByQuorum(Entry entry, String label, int signedByteCount) {
+    Fields body = entry.openBody();
     byte[] message =
         Bytes.concatenate(
-            Bytes.encodeLabel("reschedule"),
-            archive.electionId,
-            body.readBytes(Integer.BYTES + 2 * Long.BYTES));
+            Bytes.encodeLabel(label), archive.electionId, body.readBytes(signedByteCount));
     Set<Trustee> signers = new HashSet<>();
     for (int count = body.readInteger(4); count > 0; count--) {
       Trustee signer = new Trustee(Trustee.REPLICA, body.readInteger(1));

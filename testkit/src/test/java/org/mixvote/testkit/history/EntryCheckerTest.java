@@ -31,6 +31,7 @@ class EntryCheckerTest {
   private static final TestElection ELECTION = new TestElection(4, 1, 3);
   private static final long OPENING_TIME_MS = TestElection.OPENING_TIME.toInstant().toEpochMilli();
   private static final long CLOSING_TIME_MS = TestElection.CLOSING_TIME.toInstant().toEpochMilli();
+  private static final long RETURN_TIME_MS = CLOSING_TIME_MS + 120_000;
   private static final TrusteeId COMPLAINER = TrusteeId.ofReplica(0);
   private static final TrusteeId CHEATER = TrusteeId.ofReplica(3);
   private static final DealMessage CHEATING_DEAL = ELECTION.createCheatingDeal(CHEATER);
@@ -99,6 +100,36 @@ class EntryCheckerTest {
         .containsExactly("reschedule_invalid");
     driver.closePolls();
     assertThat(findViolations(postponement)).containsExactly("reschedule_invalid");
+  }
+
+  @Test
+  void outageAcrossTheCloseAdmitsBallotsOnlyAfterAPostponement() throws IOException {
+    driver.appendTick(RETURN_TIME_MS);
+
+    assertThat(findViolations(signBallot(1))).containsExactly("ballot_outside_polls");
+    assertThat(findViolations(signReschedule(1, RETURN_TIME_MS)))
+        .containsExactly("reschedule_invalid");
+
+    driver.appendEntry(signReschedule(1, RETURN_TIME_MS + 1));
+    assertThat(findViolations(signBallot(1))).isEmpty();
+  }
+
+  @Test
+  void closeConfirmationNeedsAQuorumAndTheSuspendingTick() throws IOException {
+    byte[] confirmation = ELECTION.signCloseConfirmation(RETURN_TIME_MS).toEntry();
+    assertThat(findViolations(confirmation)).containsExactly("close_confirmation_invalid");
+
+    driver.appendTick(RETURN_TIME_MS);
+    assertThat(findViolations(confirmation)).isEmpty();
+
+    confirmation[confirmation.length - 1] ^= 1;
+    assertThat(findViolations(confirmation)).containsExactly("close_confirmation_unauthorized");
+  }
+
+  @Test
+  void noDealFollowsTheConfirmation() throws IOException {
+    assertThat(findViolations(ELECTION.signEntry(CHEATER, ELECTION.createDeal(CHEATER))))
+        .containsExactly("deal_after_confirmation");
   }
 
   private byte[] signBallot(int issueNumber) {

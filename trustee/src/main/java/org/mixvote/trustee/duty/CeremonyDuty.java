@@ -24,7 +24,7 @@ public final class CeremonyDuty implements Duty {
 
   @Override
   public void handleSnapshot(ElectionSnapshot snapshot) throws InterruptedException {
-    if (snapshot.schedule().hasOpened() || snapshot.schedule().hasClosed()) {
+    if (!snapshot.admitsCeremonyEntries()) {
       return;
     }
     Ceremony ceremony = snapshot.getCeremony(context.self().role());
@@ -34,10 +34,12 @@ public final class CeremonyDuty implements Duty {
     if (ceremony.getPhase() == CeremonyPhase.DEALING) {
       return;
     }
-    // A confirmed key is checked too: a member that missed the ceremony may complain until opening.
+    // A confirmed key is checked too: a member that missed the ceremony can still name the dealer.
     checkShares(ceremony.getDeals());
     for (Complaint complaint : complaints) {
-      context.publisher().publishMessage(new ComplaintMessage(complaint));
+      if (ceremony.canComplain(context.self().index(), complaint.dealerIndex())) {
+        context.publisher().publishMessage(new ComplaintMessage(complaint));
+      }
     }
     if (complaints.isEmpty() && ceremony.canConfirm(context.self().index())) {
       context.publisher().publishMessage(ceremony.createConfirmation());

@@ -21,7 +21,9 @@ import org.mixvote.crypto.dkg.Complaint;
 import org.mixvote.crypto.dkg.Deal;
 import org.mixvote.crypto.dkg.DkgParameters;
 import org.mixvote.election.entry.ConfirmationMessage;
+import org.mixvote.election.entry.Logged;
 import org.mixvote.election.manifest.Committee;
+import org.mixvote.election.manifest.ElectionRules;
 import org.mixvote.election.manifest.Manifest;
 import org.mixvote.election.participant.Role;
 import org.mixvote.election.participant.TrusteeId;
@@ -39,8 +41,11 @@ public final class Ceremony {
   private final Committee committee;
   private final DkgParameters parameters;
   private final long timeoutMs;
+  private final ElectionRules rules;
   private CeremonyPhase phase = CeremonyPhase.DEALING;
   private SortedMap<Integer, Deal> deals = Collections.emptySortedMap();
+  private SortedMap<Integer, Long> dealLogIndexes = Collections.emptySortedMap();
+  private SortedMap<Integer, InvalidDeal> invalidDeals = Collections.emptySortedMap();
   private SortedSet<Integer> removedDealers = Collections.emptySortedSet();
   private SortedSet<Integer> confirmers = Collections.emptySortedSet();
   private int round;
@@ -52,14 +57,18 @@ public final class Ceremony {
     committee = manifest.getCommittee(role);
     parameters = manifest.getDkgParameters(role);
     timeoutMs = manifest.getTimeouts().ceremonyTimeoutMs();
+    rules = manifest.getRules();
   }
 
   private Ceremony(Ceremony source) {
     committee = source.committee;
     parameters = source.parameters;
     timeoutMs = source.timeoutMs;
+    rules = source.rules;
     phase = source.phase;
     deals = source.deals;
+    dealLogIndexes = source.dealLogIndexes;
+    invalidDeals = source.invalidDeals;
     removedDealers = source.removedDealers;
     confirmers = source.confirmers;
     round = source.round;
@@ -77,7 +86,20 @@ public final class Ceremony {
     return deals;
   }
 
-  /** Returns the dealers that a complaint has proved to have cheated. */
+  /** Returns the deals of the removed dealers, and of those accused after the key was final. */
+  public SortedMap<Integer, InvalidDeal> getInvalidDeals() {
+    return invalidDeals;
+  }
+
+  /** Tells whether the member has proved that a deal of the final key gave it an invalid share. */
+  public boolean hasLostShare(int memberIndex) {
+    return invalidDeals.keySet().stream()
+        .anyMatch(
+            dealerIndex ->
+                deals.containsKey(dealerIndex) && hasComplained(memberIndex, dealerIndex));
+  }
+
+  /** Returns the dealers that a complaint has removed from the dealer set. */
   public SortedSet<Integer> getRemovedDealers() {
     return removedDealers;
   }
@@ -102,6 +124,21 @@ public final class Ceremony {
     return phase == CeremonyPhase.CONFIRMING
         && deals.containsKey(memberIndex)
         && !confirmers.contains(memberIndex);
+  }
+
+  /** Tells whether the member's complaint against the dealer is admissible, if it is proven. */
+  public boolean canComplain(int memberIndex, int dealerIndex) {
+    return deals.containsKey(dealerIndex) && !hasComplained(memberIndex, dealerIndex);
+  }
+
+  /**
+   * Throws a {@code VerificationException} if the accused deal is in the set and is not refuted.
+   */
+  public void verifyComplaint(TrusteeId complainer, Complaint complaint) {
+    Deal deal = deals.get(complaint.dealerIndex());
+    if (deal != null) {
+      complaint.verify(parameters, deal, complainer.index());
+    }
   }
 
   /** Returns the message that confirms the current round's dealer set. */
@@ -146,20 +183,23 @@ public final class Ceremony {
    * Adds a verified deal. One that arrives during confirmation starts a new round: otherwise
    * dealers that never confirm could hold the set below its floor forever.
    */
-  public Ceremony withDeal(TrusteeId dealer, Deal deal, BoardClock clock) {
+  public Ceremony withDeal(Logged<Deal> entry, BoardClock clock) {
+    TrusteeId dealer = entry.author();
     rejectIf(hasDealt(dealer.index()), DUPLICATE, () -> dealer + " has already dealt");
-    // Not permanent, because a complaint can reopen the ceremony.
     rejectIf(
         phase == CeremonyPhase.CONFIRMED,
-        PREMATURE,
+        isFinal() ? OBSOLETE : PREMATURE,
         () -> "the key is confirmed without the deal of " + dealer);
     Ceremony next = new Ceremony(this);
-    next.deals = ImmutableCollections.putEntry(deals, dealer.index(), deal);
+    next.deals = ImmutableCollections.putEntry(deals, dealer.index(), entry.message());
+    next.dealLogIndexes =
+        ImmutableCollections.putEntry(dealLogIndexes, dealer.index(), entry.logIndex());
     return phase == CeremonyPhase.DEALING
         ? next.endStepIfDue(clock)
         : next.startStep(CeremonyPhase.CONFIRMING, clock);
   }
 
+  /** Removes the accused dealer or, once the key is final, only records the evidence. */
   public Ceremony withComplaint(TrusteeId complainer, Complaint complaint, BoardClock clock) {
     int dealerIndex = complaint.dealerIndex();
     rejectIf(
@@ -174,9 +214,25 @@ public final class Ceremony {
         !deals.containsKey(dealerIndex),
         PREMATURE,
         () -> "dealer " + dealerIndex + " has not dealt");
-    complaint.verify(
-        parameters, Objects.requireNonNull(deals.get(dealerIndex)), complainer.index());
+    rejectIf(
+        hasComplained(complainer.index(), dealerIndex),
+        DUPLICATE,
+        () -> complainer + " has already complained about dealer " + dealerIndex);
+    verifyComplaint(complainer, complaint);
+    InvalidDeal invalidDeal =
+        invalidDeals.getOrDefault(
+            dealerIndex,
+            new InvalidDeal(
+                new TrusteeId(committee.role(), dealerIndex),
+                Objects.requireNonNull(dealLogIndexes.get(dealerIndex)),
+                Collections.emptySortedSet()));
     Ceremony next = new Ceremony(this);
+    next.invalidDeals =
+        ImmutableCollections.putEntry(
+            invalidDeals, dealerIndex, invalidDeal.withComplainer(complainer.index()));
+    if (isFinal()) {
+      return next;
+    }
     next.deals = ImmutableCollections.removeEntry(deals, dealerIndex);
     next.removedDealers = ImmutableCollections.addElement(removedDealers, dealerIndex);
     if (next.deals.size() < committee.ceremonyFloor()) {
@@ -209,8 +265,17 @@ public final class Ceremony {
     return next.endStepIfDue(clock);
   }
 
+  private boolean isFinal() {
+    return phase == CeremonyPhase.CONFIRMED && rules.isConfirmedKeyFinal();
+  }
+
   private boolean hasDealt(int memberIndex) {
-    return deals.containsKey(memberIndex) || removedDealers.contains(memberIndex);
+    return dealLogIndexes.containsKey(memberIndex);
+  }
+
+  private boolean hasComplained(int memberIndex, int dealerIndex) {
+    InvalidDeal deal = invalidDeals.get(dealerIndex);
+    return deal != null && deal.complainers().contains(memberIndex);
   }
 
   private Ceremony startStep(CeremonyPhase nextPhase, BoardClock clock) {
@@ -223,7 +288,10 @@ public final class Ceremony {
     return this;
   }
 
-  /** Ends dealing or confirming once all have taken part, or one timeout after the floor has. */
+  /**
+   * Ends dealing or confirming once all have taken part, or one timeout after the floor has and no
+   * earlier than the key deadline.
+   */
   private Ceremony endStepIfDue(BoardClock clock) {
     int participantCount = phase == CeremonyPhase.DEALING ? deals.size() : confirmers.size();
     if (participantCount < committee.ceremonyFloor()) {
@@ -231,7 +299,8 @@ public final class Ceremony {
     }
     long deadline = deadlineUptimeMs.orElse(clock.uptimeMs() + timeoutMs);
     deadlineUptimeMs = OptionalLong.of(deadline);
-    if (clock.uptimeMs() < deadline && !getAwaitedMembers().isEmpty()) {
+    boolean hasTimedOut = clock.uptimeMs() >= deadline && clock.timeMs() >= rules.keyDeadlineMs();
+    if (!hasTimedOut && !getAwaitedMembers().isEmpty()) {
       return this;
     }
     if (phase == CeremonyPhase.DEALING) {

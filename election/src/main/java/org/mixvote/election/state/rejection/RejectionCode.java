@@ -31,6 +31,8 @@ public enum RejectionCode {
   /** The step to which the entry belongs has not begun. */
   PREMATURE(false),
   POLLS_NOT_OPEN(false),
+  /** An outage overlapped the closing time, and a postponement can still reopen the polls. */
+  POLLS_SUSPENDED(false),
   /** The key is not the credential's, but a later reissue could make it so. */
   UNKNOWN_CREDENTIAL(false),
   /** The replaced ballot is not known as the credential's, but could be logged later. */

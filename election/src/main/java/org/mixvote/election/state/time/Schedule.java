@@ -2,37 +2,51 @@ package org.mixvote.election.state.time;
 
 import static org.mixvote.election.state.rejection.RejectedEntryException.rejectIf;
 import static org.mixvote.election.state.rejection.RejectionCode.INVALID_CONTENT;
+import static org.mixvote.election.state.rejection.RejectionCode.OBSOLETE;
 import static org.mixvote.election.state.rejection.RejectionCode.POLLS_CLOSED;
 import static org.mixvote.election.state.rejection.RejectionCode.POLLS_NOT_OPEN;
+import static org.mixvote.election.state.rejection.RejectionCode.POLLS_SUSPENDED;
+import static org.mixvote.election.state.rejection.RejectionCode.PREMATURE;
 
 import java.time.Instant;
 import java.util.OptionalLong;
 import org.mixvote.election.entry.Reschedule;
+import org.mixvote.election.manifest.ElectionRules;
 import org.mixvote.election.manifest.Manifest;
 import org.mixvote.election.state.rejection.RejectedEntryException;
 import org.mixvote.election.state.rejection.Rejection;
 
 /**
- * The planned and the actual polling times, in epoch milliseconds. Polls open and close at ticks
- * only, so all ballots of a block are judged alike.
+ * The planned and the actual polling times, in epoch milliseconds.
+ *
+ * @param suspendedTimeMs the time of the suspending tick, while polls are suspended
+ * @param windowEndUptimeMs the uptime at which the suspension window of the last outage ends
  */
 public record Schedule(
     long openingTimeMs,
     long closingTimeMs,
     int rescheduleCount,
     OptionalLong openedTimeMs,
-    OptionalLong closedTimeMs) {
+    OptionalLong suspendedTimeMs,
+    OptionalLong closedTimeMs,
+    long windowEndUptimeMs) {
   public static Schedule createInitial(Manifest manifest) {
     return new Schedule(
         manifest.getOpeningTime().toInstant().toEpochMilli(),
         manifest.getClosingTime().toInstant().toEpochMilli(),
         0,
         OptionalLong.empty(),
-        OptionalLong.empty());
+        OptionalLong.empty(),
+        OptionalLong.empty(),
+        0);
   }
 
   public boolean hasOpened() {
     return openedTimeMs.isPresent();
+  }
+
+  public boolean isSuspended() {
+    return suspendedTimeMs.isPresent();
   }
 
   public boolean hasClosed() {
@@ -40,18 +54,24 @@ public record Schedule(
   }
 
   public boolean isOpen() {
-    return hasOpened() && !hasClosed();
+    return hasOpened() && !isSuspended() && !hasClosed();
   }
 
   /** Returns the rejection of every ballot while polls are not open. */
   public Rejection createBallotRejection() {
-    return hasClosed()
-        ? new Rejection(
-            POLLS_CLOSED, "polls closed at " + Instant.ofEpochMilli(closedTimeMs.getAsLong()))
-        : new Rejection(
-            POLLS_NOT_OPEN,
-            "polls open at %s, once the election key is confirmed"
-                .formatted(Instant.ofEpochMilli(openingTimeMs)));
+    if (hasClosed()) {
+      return new Rejection(
+          POLLS_CLOSED, "polls closed at " + Instant.ofEpochMilli(closedTimeMs.getAsLong()));
+    }
+    if (isSuspended()) {
+      return new Rejection(
+          POLLS_SUSPENDED,
+          "polls are suspended after an outage, and reopen if the close is postponed");
+    }
+    return new Rejection(
+        POLLS_NOT_OPEN,
+        "polls open at %s, once the election key is confirmed"
+            .formatted(Instant.ofEpochMilli(openingTimeMs)));
   }
 
   public void requireNotClosed() {
@@ -60,39 +80,94 @@ public record Schedule(
     }
   }
 
-  public Schedule withTick(long timeMs, boolean isKeyConfirmed) {
-    if (hasClosed()) {
-      return this;
+  /** Applies the tick that advanced {@code previousClock} to {@code clock}, before the close. */
+  public Schedule withTick(
+      BoardClock previousClock, BoardClock clock, ElectionRules rules, boolean isKeyConfirmed) {
+    long timeMs = clock.timeMs();
+    if (isSuspended()) {
+      return clock.uptimeMs() < windowEndUptimeMs ? this : withClose(timeMs);
     }
-    if (timeMs >= closingTimeMs) {
-      return new Schedule(
-          openingTimeMs, closingTimeMs, rescheduleCount, openedTimeMs, OptionalLong.of(timeMs));
+    boolean isOutage =
+        previousClock.firstEntryHash().isPresent()
+            && timeMs - previousClock.timeMs() > rules.outageThresholdMs();
+    long windowEndMs = isOutage ? clock.uptimeMs() + rules.suspensionWindowMs() : windowEndUptimeMs;
+    if (timeMs < closingTimeMs) {
+      boolean isOpening = !hasOpened() && isKeyConfirmed && timeMs >= openingTimeMs;
+      return withProgress(
+          isOpening ? OptionalLong.of(timeMs) : openedTimeMs, OptionalLong.empty(), windowEndMs);
     }
-    if (!hasOpened() && isKeyConfirmed && timeMs >= openingTimeMs) {
-      return new Schedule(
-          openingTimeMs, closingTimeMs, rescheduleCount, OptionalLong.of(timeMs), closedTimeMs);
-    }
-    return this;
+    // Only a rehearsal's early close sets a closing time that an earlier tick has reached.
+    boolean isEarlyClose = previousClock.timeMs() >= closingTimeMs;
+    return clock.uptimeMs() < windowEndMs && !isEarlyClose
+        ? withProgress(openedTimeMs, OptionalLong.of(timeMs), windowEndMs)
+        : withClose(timeMs);
   }
 
-  public Schedule withReschedule(Reschedule reschedule, boolean isRehearsal) {
+  /** Applies {@code reschedule} at the board time {@code timeMs}. It ends a suspension. */
+  public Schedule withReschedule(Reschedule reschedule, long timeMs, boolean isRehearsal) {
     requireNotClosed();
     RejectedEntryException.requireSequenceNumber(
         "reschedule", reschedule.sequenceNumber(), rescheduleCount);
-    boolean isPostponement =
-        reschedule.openingTimeMs() == openingTimeMs && reschedule.closingTimeMs() > closingTimeMs;
+    if (!isRehearsal) {
+      requirePostponement(reschedule, timeMs);
+    }
+    Schedule next =
+        new Schedule(
+            reschedule.openingTimeMs(),
+            reschedule.closingTimeMs(),
+            rescheduleCount + 1,
+            openedTimeMs,
+            OptionalLong.empty(),
+            closedTimeMs,
+            windowEndUptimeMs);
+    return isSuspended() && next.closingTimeMs <= timeMs ? next.withClose(timeMs) : next;
+  }
+
+  /** Closes the polls at {@code timeMs}, if the tick at {@code tickTimeMs} holds them suspended. */
+  public Schedule withCloseConfirmation(long tickTimeMs, long timeMs) {
+    requireNotClosed();
     rejectIf(
-        !isPostponement && !isRehearsal,
+        !suspendedTimeMs.equals(OptionalLong.of(tickTimeMs)),
+        tickTimeMs > timeMs ? PREMATURE : OBSOLETE,
+        () -> "no current suspension began at " + Instant.ofEpochMilli(tickTimeMs));
+    return withClose(timeMs);
+  }
+
+  private void requirePostponement(Reschedule reschedule, long timeMs) {
+    rejectIf(
+        reschedule.openingTimeMs() != openingTimeMs || reschedule.closingTimeMs() <= closingTimeMs,
         INVALID_CONTENT,
         () ->
             "outside a rehearsal the opening time must stay %s, and the closing time be after %s"
                 .formatted(
                     Instant.ofEpochMilli(openingTimeMs), Instant.ofEpochMilli(closingTimeMs)));
+    rejectIf(
+        reschedule.closingTimeMs() <= timeMs,
+        OBSOLETE,
+        () ->
+            "the new closing time %s has passed"
+                .formatted(Instant.ofEpochMilli(reschedule.closingTimeMs())));
+  }
+
+  private Schedule withProgress(OptionalLong opened, OptionalLong suspended, long windowEndMs) {
     return new Schedule(
-        reschedule.openingTimeMs(),
-        reschedule.closingTimeMs(),
-        rescheduleCount + 1,
+        openingTimeMs,
+        closingTimeMs,
+        rescheduleCount,
+        opened,
+        suspended,
+        closedTimeMs,
+        windowEndMs);
+  }
+
+  private Schedule withClose(long timeMs) {
+    return new Schedule(
+        openingTimeMs,
+        closingTimeMs,
+        rescheduleCount,
         openedTimeMs,
-        closedTimeMs);
+        OptionalLong.empty(),
+        OptionalLong.of(timeMs),
+        windowEndUptimeMs);
   }
 }

@@ -10,8 +10,10 @@ public record Entry(int index, byte[] bytes) {
   public static final int BALLOT = 0x10;
   public static final int REISSUE = 0x11;
   public static final int RESCHEDULE = 0x12;
+  public static final int CLOSE_CONFIRMATION = 0x13;
   public static final int DEAL = 0x20;
   public static final int COMPLAINT = 0x21;
+  public static final int CONFIRMATION = 0x22;
   public static final int COMMITMENT = 0x23;
   public static final int READY = 0x24;
   public static final int SHUFFLE = 0x25;

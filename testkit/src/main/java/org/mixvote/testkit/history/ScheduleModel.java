@@ -1,0 +1,81 @@
+package org.mixvote.testkit.history;
+
+import org.mixvote.testkit.history.format.Archive;
+import org.mixvote.testkit.history.format.Entry;
+import org.mixvote.testkit.history.format.Fields;
+import org.mixvote.testkit.history.format.Rules;
+
+/** The board's clock, and whether polls are open, suspended or closed. */
+final class ScheduleModel {
+  private static final long NOT_SUSPENDED = -1;
+
+  long boardTimeMs;
+  long uptimeMs;
+  boolean closed;
+
+  private final Archive archive;
+  private final Violations violations;
+  private int rescheduleCount;
+  private long openingTimeMs;
+  private long closingTimeMs;
+  private long windowEndUptimeMs;
+  private long suspendedTimeMs = NOT_SUSPENDED;
+
+  ScheduleModel(Archive archive, Violations violations) {
+    this.archive = archive;
+    this.violations = violations;
+    openingTimeMs = Rules.parseTime(archive.manifest.required("opening_time"));
+    closingTimeMs = Rules.parseTime(archive.manifest.required("closing_time"));
+  }
+
+  boolean admitsBallots() {
+    return !closed && suspendedTimeMs == NOT_SUSPENDED && boardTimeMs >= openingTimeMs;
+  }
+
+  void applyTick(Entry tick) {
+    long previousTimeMs = boardTimeMs;
+    boardTimeMs = tick.openBody().readLong();
+    violations.require(boardTimeMs >= previousTimeMs, Check.TICK_ORDER, tick);
+    long gapMs = tick.index() == 0 ? 0 : boardTimeMs - previousTimeMs;
+    uptimeMs += Math.min(gapMs, archive.getTimeout("maximum_tick_gap_ms"));
+    if (gapMs > archive.rules.outageThresholdMs() && suspendedTimeMs == NOT_SUSPENDED) {
+      windowEndUptimeMs = uptimeMs + archive.rules.suspensionWindowMs();
+    }
+    if (!closed && boardTimeMs >= closingTimeMs) {
+      if (previousTimeMs < closingTimeMs) {
+        suspendedTimeMs = boardTimeMs;
+      }
+      closed = suspendedTimeMs == NOT_SUSPENDED || uptimeMs >= windowEndUptimeMs;
+    }
+  }
+
+  void applyReschedule(Entry reschedule) {
+    Fields body = reschedule.openBody();
+    int sequenceNumber = body.readInteger(4);
+    long nextOpeningTimeMs = body.readLong();
+    long nextClosingTimeMs = body.readLong();
+    boolean isAhead = nextClosingTimeMs > boardTimeMs;
+    boolean isPostponement =
+        nextOpeningTimeMs == openingTimeMs && nextClosingTimeMs > closingTimeMs && isAhead;
+    violations.require(
+        !closed
+            && sequenceNumber == rescheduleCount
+            && nextOpeningTimeMs <= nextClosingTimeMs
+            && (isPostponement || archive.manifest.required("rehearsal").asBoolean()),
+        Check.RESCHEDULE_INVALID,
+        reschedule);
+    rescheduleCount++;
+    openingTimeMs = nextOpeningTimeMs;
+    closingTimeMs = nextClosingTimeMs;
+    closed |= suspendedTimeMs != NOT_SUSPENDED && !isAhead;
+    suspendedTimeMs = NOT_SUSPENDED;
+  }
+
+  void applyCloseConfirmation(Entry confirmation) {
+    violations.require(
+        !closed && confirmation.openBody().readLong() == suspendedTimeMs,
+        Check.CLOSE_CONFIRMATION_INVALID,
+        confirmation);
+    closed = true;
+  }
+}
