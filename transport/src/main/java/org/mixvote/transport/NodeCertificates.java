@@ -20,24 +20,30 @@ import org.bouncycastle.asn1.DERBitString;
 import org.bouncycastle.asn1.DERGeneralizedTime;
 import org.bouncycastle.asn1.DERSequence;
 import org.bouncycastle.asn1.DERTaggedObject;
+import org.mixvote.common.Hash;
 import org.mixvote.tlog.key.SigningKey;
 import org.mixvote.tlog.key.VerifyingKey;
 
-/** Wraps Ed25519 keys in self-signed X.509 certificates (RFC 5280 and RFC 8410). */
+/**
+ * Wraps an Ed25519 key in a self-signed X.509 certificate (RFC 5280 and RFC 8410) whose common name
+ * is the election id.
+ */
 final class NodeCertificates {
   private static final String ED25519_OID = "1.3.101.112";
   private static final int VERSION_3 = 2;
+  private static final String NAME_PREFIX = "CN=";
 
   /** The DER encoding of an Ed25519 SubjectPublicKeyInfo, up to the key itself. */
   private static final byte[] KEY_INFO_PREFIX = HexFormat.of().parseHex("302a300506032b6570032100");
 
   private NodeCertificates() {}
 
-  static X509Certificate createCertificate(SigningKey key)
+  static X509Certificate createCertificate(SigningKey key, Hash electionId)
       throws IOException, CertificateException {
     ASN1Encodable algorithm = createSequence(new ASN1ObjectIdentifier(ED25519_OID));
     ASN1Encodable name =
-        ASN1Primitive.fromByteArray(new X500Principal("CN=mixvote node").getEncoded());
+        ASN1Primitive.fromByteArray(
+            new X500Principal(NAME_PREFIX + electionId.toHex()).getEncoded());
     DERSequence signedFields =
         createSequence(
             new DERTaggedObject(0, new ASN1Integer(VERSION_3)),
@@ -64,6 +70,15 @@ final class NodeCertificates {
     return isEd25519
         ? Optional.of(Arrays.copyOfRange(keyInfo, KEY_INFO_PREFIX.length, keyInfo.length))
         : Optional.empty();
+  }
+
+  static Hash readElectionId(X509Certificate certificate) throws CertificateException {
+    String name = certificate.getSubjectX500Principal().getName();
+    if (!name.matches(NAME_PREFIX + "[0-9a-f]{64}")) {
+      throw new CertificateException(
+          "the peer's certificate names no election: it is not a node of this release");
+    }
+    return Hash.fromHex(name.substring(NAME_PREFIX.length()));
   }
 
   private static DERSequence createSequence(ASN1Encodable... elements) {

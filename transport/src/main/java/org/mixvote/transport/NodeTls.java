@@ -13,29 +13,36 @@ import java.util.Collection;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
 import javax.net.ssl.SSLPeerUnverifiedException;
 import javax.net.ssl.SSLSession;
 import org.jspecify.annotations.Nullable;
+import org.mixvote.common.Hash;
 import org.mixvote.tlog.key.SigningKey;
 import org.mixvote.tlog.key.VerifyingKey;
 
 /**
- * Mutual TLS 1.3 between nodes. A certificate only transports a node's Ed25519 key: the handshake
- * proves possession of the key, and the peer compares it with the keys that it has pinned.
+ * Mutual TLS 1.3 between the nodes of one election. A certificate transports a node's Ed25519 key
+ * and its election id. The handshake signs both, and the peer compares them with the values that it
+ * has pinned. A client of another election's node fails with {@link ElectionMismatchException}.
  */
 public final class NodeTls {
   /** Allows for many JVMs that start at once on one machine. */
   private static final int HANDSHAKE_TIMEOUT_SECONDS = 60;
 
   private final KeyCertOptions keyOptions;
+  private final Hash electionId;
+  private final Set<String> reportedHexKeys = ConcurrentHashMap.newKeySet();
 
-  public NodeTls(SigningKey ownKey) {
+  public NodeTls(SigningKey ownKey, Hash electionId) {
+    this.electionId = electionId;
     try {
       keyOptions =
           KeyCertOptions.wrap(
               new NodeKeyManager(
-                  ownKey.exposePrivateKey(), NodeCertificates.createCertificate(ownKey)));
+                  ownKey.exposePrivateKey(),
+                  NodeCertificates.createCertificate(ownKey, electionId)));
     } catch (GeneralSecurityException | IOException exception) {
       throw new IllegalStateException("cannot create an Ed25519 certificate", exception);
     }
@@ -88,6 +95,7 @@ public final class NodeTls {
         .setSslHandshakeTimeout(HANDSHAKE_TIMEOUT_SECONDS)
         .setSslHandshakeTimeoutUnit(TimeUnit.SECONDS)
         .setKeyCertOptions(keyOptions)
-        .setTrustOptions(TrustOptions.wrap(new PinnedKeyTrustManager(peerKeys)));
+        .setTrustOptions(
+            TrustOptions.wrap(new PinnedKeyTrustManager(peerKeys, electionId, reportedHexKeys)));
   }
 }

@@ -7,13 +7,25 @@ import java.util.HexFormat;
 import java.util.Set;
 import java.util.stream.Collectors;
 import javax.net.ssl.X509TrustManager;
+import org.mixvote.common.Hash;
 import org.mixvote.tlog.key.VerifyingKey;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
-/** Trusts a certificate by its subject's key alone; names, dates and issuers play no part. */
+/** Trusts a certificate by its subject's key and election id; dates and issuers play no part. */
 final class PinnedKeyTrustManager implements X509TrustManager {
-  private final Set<String> pinnedHexKeys;
+  private static final Logger LOGGER = LoggerFactory.getLogger(NodeTls.class);
 
-  PinnedKeyTrustManager(Collection<VerifyingKey> pinnedKeys) {
+  private final Set<String> pinnedHexKeys;
+  private final Hash electionId;
+
+  /** The keys whose mismatch was logged since their last accepted certificate. */
+  private final Set<String> reportedHexKeys;
+
+  PinnedKeyTrustManager(
+      Collection<VerifyingKey> pinnedKeys, Hash electionId, Set<String> reportedHexKeys) {
+    this.electionId = electionId;
+    this.reportedHexKeys = reportedHexKeys;
     pinnedHexKeys = pinnedKeys.stream().map(VerifyingKey::toHex).collect(Collectors.toSet());
   }
 
@@ -42,8 +54,18 @@ final class PinnedKeyTrustManager implements X509TrustManager {
         NodeCertificates.findKeyBytes(chain[0])
             .map(HexFormat.of()::formatHex)
             .orElseThrow(() -> new CertificateException("the peer's key is not an Ed25519 key"));
+    Hash peerElectionId = NodeCertificates.readElectionId(chain[0]);
+    if (!peerElectionId.equals(electionId)) {
+      ElectionMismatchException mismatch =
+          new ElectionMismatchException(peerElectionId, electionId);
+      if (pinnedHexKeys.contains(hexKey) && reportedHexKeys.add(hexKey)) {
+        LOGGER.warn("Refusing the certificate of node key {}: {}", hexKey, mismatch.getMessage());
+      }
+      throw mismatch;
+    }
     if (!pinnedHexKeys.contains(hexKey)) {
       throw new CertificateException("the peer's key " + hexKey + " is not a pinned node key");
     }
+    reportedHexKeys.remove(hexKey);
   }
 }

@@ -20,6 +20,7 @@ import java.util.List;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.mixvote.common.Hash;
 import org.mixvote.tlog.key.SigningKey;
 
 class HandshakeLimiterTest {
@@ -32,7 +33,7 @@ class HandshakeLimiterTest {
     List<Socket> stalledSockets = new ArrayList<>();
     try {
       SigningKey key = SigningKey.generate();
-      NodeTls tls = new NodeTls(key);
+      NodeTls tls = new NodeTls(key, Hash.compute(new byte[0]));
       int port =
           vertx
               .createNetServer(

@@ -21,11 +21,15 @@ import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.mixvote.common.Hash;
 import org.mixvote.tlog.key.SigningKey;
 import org.mixvote.transport.http.HttpEndpoint;
 
 class NodeTlsTest {
   private static final String HOST = "127.0.0.1";
+  private static final Hash ELECTION_ID = Hash.compute(new byte[1]);
 
   private final Vertx vertx = VertxFactory.createVertx(1);
   private final SigningKey serverKey = SigningKey.generate();
@@ -73,6 +77,35 @@ class NodeTlsTest {
     }
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void nodeOfAnotherElectionIsRefusedWithBothIds(boolean usesHttp2) {
+    Hash rehearsalId = Hash.compute(new byte[2]);
+    int port =
+        vertx
+            .createHttpServer(configureServer(new HttpServerOptions().setUseAlpn(true)))
+            .requestHandler(request -> request.response().end())
+            .exceptionHandler(_ -> {})
+            .listen(0, HOST)
+            .await()
+            .actualPort();
+    URI url = URI.create("https://" + HOST + ":" + port);
+    HttpClientOptions options =
+        new NodeTls(clientKey, rehearsalId)
+            .configureClient(new HttpClientOptions(), serverKey.getVerifyingKey());
+    try (HttpEndpoint endpoint =
+        usesHttp2
+            ? HttpEndpoint.openNode(vertx, url, options, 1)
+            : HttpEndpoint.open(vertx, url, options, 1)) {
+      assertThatThrownBy(endpoint.get("/", 0, Duration.ofMinutes(1))::join)
+          .satisfies(
+              failure ->
+                  assertThat(ElectionMismatchException.findInCauses(failure).orElseThrow())
+                      .hasMessage(
+                          "the peer runs election %s, expected %s", ELECTION_ID, rehearsalId));
+    }
+  }
+
   @Test
   void tcpClientSeesTheServerKeyOverTls13() {
     int port =
@@ -84,7 +117,7 @@ class NodeTlsTest {
             .actualPort();
     NetClient client =
         vertx.createNetClient(
-            new NodeTls(clientKey)
+            new NodeTls(clientKey, ELECTION_ID)
                 .configureClient(new NetClientOptions(), serverKey.getVerifyingKey()));
     NetSocket socket = client.connect(port, HOST).await();
     assertThat(socket.sslSession().getProtocol()).isEqualTo("TLSv1.3");
@@ -93,7 +126,8 @@ class NodeTlsTest {
   }
 
   private <T extends NetServerOptions> T configureServer(T options) {
-    return new NodeTls(serverKey).configureServer(options, List.of(clientKey.getVerifyingKey()));
+    return new NodeTls(serverKey, ELECTION_ID)
+        .configureServer(options, List.of(clientKey.getVerifyingKey()));
   }
 
   private Future<String> requestOwnKey(SigningKey ownKey, SigningKey pinnedKey) {
@@ -111,7 +145,7 @@ class NodeTlsTest {
             .actualPort();
     HttpClient client =
         vertx.createHttpClient(
-            new NodeTls(ownKey)
+            new NodeTls(ownKey, ELECTION_ID)
                 .configureClient(new HttpClientOptions(), pinnedKey.getVerifyingKey()));
     return client
         .request(HttpMethod.GET, port, HOST, "/")

@@ -115,7 +115,7 @@ public final class RelayBenchmark implements AutoCloseable {
             .map(peer -> manifest.getIdentity(peer).signingKey())
             .toList();
     HttpServerOptions options =
-        new NodeTls(key.getSigningKey())
+        new NodeTls(key.getSigningKey(), manifest.getElectionId())
             .configureServer(new HttpServerOptions(), peerKeys)
             .setHost(address.host())
             .setPort(address.port());

@@ -54,7 +54,7 @@ public final class PeerLinks implements AutoCloseable {
       InetSocketAddress listenAddress,
       IntFunction<InetSocketAddress> peerAddresses)
       throws IOException {
-    NodeTls tls = new NodeTls(signingKey);
+    NodeTls tls = new NodeTls(signingKey, settings.identity().logId());
     NetServerOptions serverOptions =
         tls.configureServer(new NetServerOptions(), settings.identity().replicaKeys());
     setIdleTimeout(serverOptions);

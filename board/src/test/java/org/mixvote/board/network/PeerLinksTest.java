@@ -42,7 +42,7 @@ class PeerLinksTest implements PeerListener {
   private final Vertx vertx = VertxFactory.createVertx(1);
   private final NetClient client =
       vertx.createNetClient(
-          new NodeTls(KEYS.getKey(1))
+          new NodeTls(KEYS.getKey(1), KEYS.getIdentity().logId())
               .configureClient(
                   new NetClientOptions().setReceiveBufferSize(1 << 16),
                   KEYS.getKey(0).getVerifyingKey()));

@@ -42,7 +42,7 @@ public final class BoardConnection implements AutoCloseable {
   /** Connects to the node listeners as the trustee that holds {@code ownKey}. */
   public static BoardConnection connectNode(
       Vertx vertx, Manifest manifest, AddressSource addresses, SigningKey ownKey) {
-    NodeTls tls = new NodeTls(ownKey);
+    NodeTls tls = new NodeTls(ownKey, manifest.getElectionId());
     LogIdentity identity = manifest.getLogIdentity();
     List<HttpCopy> replicas = new ArrayList<>();
     for (int index = 0; index < identity.getReplicaCount(); index++) {

@@ -62,7 +62,7 @@ final class PeerProbes {
     this.addresses = addresses;
     this.clock = clock;
     self = manifest.requireTrustee(key);
-    tls = new NodeTls(key.getSigningKey());
+    tls = new NodeTls(key.getSigningKey(), manifest.getElectionId());
   }
 
   static Result probePeers(Manifest manifest, AddressBook addresses, KeyFile key, Clock clock) {

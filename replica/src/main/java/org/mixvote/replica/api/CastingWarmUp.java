@@ -111,7 +111,7 @@ public final class CastingWarmUp implements AutoCloseable {
   int runRounds(Vertx vertx, int roundCount) throws IOException {
     Futures.await(board.awaitCertified(1));
     List<Ballot> ballots = buildBallots();
-    NodeTls tls = new NodeTls(temporaryKey);
+    NodeTls tls = new NodeTls(temporaryKey, state.getSnapshot().manifest().getElectionId());
     HttpServerOptions options =
         tls.configureServer(
             new HttpServerOptions().setHost("127.0.0.1").setPort(0),

@@ -184,7 +184,7 @@ class BlobTransferTest {
 
   private static HttpEndpoint openNodeEndpoint(DataCluster cluster) {
     HttpClientOptions options =
-        new NodeTls(ELECTION.getKey(MIXER).getSigningKey())
+        new NodeTls(ELECTION.getKey(MIXER).getSigningKey(), ELECTION.getManifest().getElectionId())
             .configureClient(
                 new HttpClientOptions(), ELECTION.getManifest().getLogIdentity().getReplicaKey(0));
     Address address = cluster.addresses.replicas().getFirst().node();

@@ -68,7 +68,7 @@ final class DataCluster implements AutoCloseable {
             .toList();
     List<ReplicaAddresses> replicas = new ArrayList<>();
     for (int index = 0; index < keys.size(); index++) {
-      NodeTls tls = new NodeTls(keys.get(index).getSigningKey());
+      NodeTls tls = new NodeTls(keys.get(index).getSigningKey(), manifest.getElectionId());
       Address node =
           startListener(
               tls.configureServer(new HttpServerOptions(), trusteeKeys), nodeRouters.get(index));
@@ -81,7 +81,8 @@ final class DataCluster implements AutoCloseable {
     for (KeyFile key : election.getKeys(Role.MIXER)) {
       mixerRouters.add(new Router());
       HttpServerOptions options =
-          new NodeTls(key.getSigningKey()).configureServer(new HttpServerOptions(), trusteeKeys);
+          new NodeTls(key.getSigningKey(), manifest.getElectionId())
+              .configureServer(new HttpServerOptions(), trusteeKeys);
       mixers.add(new MixerAddresses(startListener(options, mixerRouters.getLast()), null));
     }
     addresses = new AddressBook(replicas, mixers);

@@ -289,7 +289,7 @@ class RelayTest {
 
   private HttpEndpoint connect(TrusteeId client, TrusteeId server) {
     HttpClientOptions options =
-        new NodeTls(ELECTION.getKey(client).getSigningKey())
+        new NodeTls(ELECTION.getKey(client).getSigningKey(), ELECTION.getManifest().getElectionId())
             .configureClient(
                 new HttpClientOptions(), ELECTION.getManifest().getIdentity(server).signingKey());
     endpoints.add(

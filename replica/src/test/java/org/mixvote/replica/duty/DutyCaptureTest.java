@@ -112,7 +112,7 @@ class DutyCaptureTest extends TrusteeFixture {
   /** Returns addresses that all lead to the victim, so that each of its chunk requests fails. */
   private AddressBook startVictimListener(Router router) {
     HttpServerOptions options =
-        new NodeTls(ELECTION.getKey(VICTIM).getSigningKey())
+        new NodeTls(ELECTION.getKey(VICTIM).getSigningKey(), ELECTION.getManifest().getElectionId())
             .configureServer(
                 new HttpServerOptions().setHost("127.0.0.1").setPort(0),
                 List.of(MANIFEST.getIdentity(ATTACKER).signingKey()));
@@ -127,7 +127,8 @@ class DutyCaptureTest extends TrusteeFixture {
 
   private HttpEndpoint connectAttacker(AddressBook addresses) {
     HttpClientOptions options =
-        new NodeTls(ELECTION.getKey(ATTACKER).getSigningKey())
+        new NodeTls(
+                ELECTION.getKey(ATTACKER).getSigningKey(), ELECTION.getManifest().getElectionId())
             .configureClient(new HttpClientOptions(), MANIFEST.getIdentity(VICTIM).signingKey());
     return HttpEndpoint.open(vertx, addresses.getNodeUrl(VICTIM), options, 1);
   }

@@ -29,7 +29,8 @@ final class NodeRequests {
     Vertx vertx = VertxFactory.createVertx(1);
     List<HttpEndpoint> endpoints = new ArrayList<>();
     try {
-      NodeTls tls = new NodeTls(context.getKey().getSigningKey());
+      NodeTls tls =
+          new NodeTls(context.getKey().getSigningKey(), context.getManifest().getElectionId());
       List<CompletableFuture<Optional<Throwable>>> failures = new ArrayList<>();
       for (TrusteeId peer : peers) {
         HttpClientOptions options =

@@ -29,7 +29,7 @@ final class PeerCheckpoints implements CheckpointComparison.NoteFetcher {
     this.vertx = vertx;
     this.manifest = manifest;
     this.addresses = addresses;
-    this.tls = new NodeTls(ownKey);
+    this.tls = new NodeTls(ownKey, manifest.getElectionId());
   }
 
   @Override

@@ -29,7 +29,7 @@ final class PeerMonitor implements AutoCloseable {
     this.vertx = vertx;
     this.clock = clock;
     TrusteeId self = manifest.requireTrustee(key);
-    NodeTls tls = new NodeTls(key.getSigningKey());
+    NodeTls tls = new NodeTls(key.getSigningKey(), manifest.getElectionId());
     for (TrusteeId peer : manifest.getTrustees()) {
       if (!peer.equals(self) && !(peer.isMixer() && self.isMixer())) {
         probes.put(

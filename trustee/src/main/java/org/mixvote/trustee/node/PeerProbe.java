@@ -15,6 +15,7 @@ import org.mixvote.common.Hash;
 import org.mixvote.election.json.Json;
 import org.mixvote.election.manifest.Manifest;
 import org.mixvote.election.participant.TrusteeId;
+import org.mixvote.transport.ElectionMismatchException;
 import org.mixvote.transport.Futures;
 import org.mixvote.transport.NodeTls;
 import org.mixvote.transport.http.HttpEndpoint;
@@ -70,7 +71,11 @@ public final class PeerProbe implements AutoCloseable {
     return endpoint
         .get(NodeReport.PATH, NodeReport.MAXIMUM_BYTE_COUNT, REQUEST_TIMEOUT)
         .thenApply(response -> evaluateResponse(response, startTimeMs))
-        .exceptionally(failure -> Result.ofFailure(State.UNREACHABLE, Futures.unwrap(failure)));
+        .exceptionally(
+            failure ->
+                ElectionMismatchException.findInCauses(failure)
+                    .map(mismatch -> Result.ofFailure(State.OTHER_ELECTION, mismatch))
+                    .orElseGet(() -> Result.ofFailure(State.UNREACHABLE, Futures.unwrap(failure))));
   }
 
   @Override

@@ -34,7 +34,7 @@ public final class TrusteeNode {
             .map(trustee -> manifest.getIdentity(trustee).signingKey())
             .toList();
     HttpServerOptions options =
-        new NodeTls(key.getSigningKey())
+        new NodeTls(key.getSigningKey(), manifest.getElectionId())
             .configureServer(
                 new HttpServerOptions().setHost(address.host()).setPort(address.port()),
                 trusteeKeys);

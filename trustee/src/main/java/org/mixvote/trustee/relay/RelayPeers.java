@@ -33,7 +33,7 @@ final class RelayPeers implements AutoCloseable {
     this.vertx = vertx;
     this.manifest = manifest;
     this.addresses = addresses;
-    this.tls = new NodeTls(ownKey);
+    this.tls = new NodeTls(ownKey, manifest.getElectionId());
   }
 
   /** Returns a future that succeeds when {@code peer} claims to have the whole blob. */

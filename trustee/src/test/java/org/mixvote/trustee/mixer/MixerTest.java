@@ -90,7 +90,7 @@ class MixerTest {
 
   private void fetchCheckpoint(Address address, SigningKey clientKey) throws IOException {
     HttpClientOptions options =
-        new NodeTls(clientKey)
+        new NodeTls(clientKey, election.getManifest().getElectionId())
             .configureClient(new HttpClientOptions(), mixerKey.getIdentity().signingKey());
     try (HttpEndpoint endpoint =
         HttpEndpoint.open(vertx, URI.create("https://" + address), options, 1)) {
