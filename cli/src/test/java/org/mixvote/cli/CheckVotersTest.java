@@ -20,10 +20,10 @@ class CheckVotersTest {
   private static final String STATUS_LIST =
       """
       id,name,address,Status,Ward
-      1,Ann Lee,Way 1,Active,North
+      1,Ann Lee,Way 1,Ａｃｔｉｖｅ,North
       2,Bob Roy,Way 2,Deceased,North
       3,Eve Kim,Way 3, ACTIVE ,South
-      4,Max Fox,Way 4,Pending,North
+      4,Max Fox,Way 4,Pending.,North
       """;
 
   @TempDir Path directory;

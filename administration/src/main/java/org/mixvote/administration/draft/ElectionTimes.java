@@ -55,7 +55,7 @@ public final class ElectionTimes {
     int hour = Integer.parseInt(time.group(2)) + ("p".equalsIgnoreCase(time.group(4)) ? 12 : 0);
     LocalTime withinHour = LocalTime.parse("00:" + time.group(3));
     return hour == 24 && withinHour.equals(LocalTime.MIDNIGHT)
-        ? date.plusDays(1).atStartOfDay()
+        ? date.plusDays(1).atTime(withinHour)
         : date.atTime(withinHour.withHour(hour));
   }
 

@@ -1,5 +1,6 @@
 package org.mixvote.administration.voters;
 
+import java.text.Normalizer;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashSet;
@@ -34,6 +35,8 @@ final class RowSelector {
           """,
           Pattern.COMMENTS | Pattern.CASE_INSENSITIVE | Pattern.UNICODE_CASE);
 
+  private static final Pattern INVISIBLE_OR_FINAL_PERIOD = Pattern.compile("\\p{Cf}|\\.$");
+
   private record Filter(Set<String> acceptedValues, ValueCounts excludedValues) {}
 
   private final CsvReader.Header header;
@@ -55,7 +58,7 @@ final class RowSelector {
                         columns.getIndex(name),
                         _ -> new Filter(new HashSet<>(), new ValueCounts(MAXIMUM_VALUE_COUNT)))
                     .acceptedValues()
-                    .addAll(values.stream().map(CsvTable::normalizeValue).toList()));
+                    .addAll(values.stream().map(RowSelector::normalizeValue).toList()));
     Set<Integer> usedIndexes = new HashSet<>(columns.collectUsedIndexes());
     usedIndexes.addAll(filters.keySet());
     minimumCellCount = Collections.max(usedIndexes) + 1;
@@ -85,7 +88,7 @@ final class RowSelector {
     }
     for (Map.Entry<Integer, Filter> entry : filters.entrySet()) {
       String cell = row.getCell(entry.getKey());
-      if (!entry.getValue().acceptedValues().contains(CsvTable.normalizeValue(cell))) {
+      if (!entry.getValue().acceptedValues().contains(normalizeValue(cell))) {
         entry.getValue().excludedValues().addValue(cell);
         excludedCount++;
         return false;
@@ -124,6 +127,14 @@ final class RowSelector {
           String.join("; ", causes)
               + "; select the eligible rows with one --where HEADER=VALUE for each value, or pass --ignore-column HEADER");
     }
+  }
+
+  /** Keeps other punctuation, which distinguishes codes such as 1 and -1. */
+  private static String normalizeValue(String value) {
+    return CsvTable.normalizeValue(
+        INVISIBLE_OR_FINAL_PERIOD
+            .matcher(Normalizer.normalize(value, Normalizer.Form.NFKC))
+            .replaceAll(""));
   }
 
   long getExcludedCount() {

@@ -96,7 +96,8 @@ final class VoterParser {
     if (!parts.hasStreetOrLines()) {
       warnings.add("the address has no street");
     }
-    for (VoterField field : List.of(VoterField.POSTAL_CODE, VoterField.CITY)) {
+    for (VoterField field :
+        List.of(VoterField.HOUSE_NUMBER, VoterField.POSTAL_CODE, VoterField.CITY)) {
       warnIfEmpty(parts.getName(field), parts.readPart(field), warnings);
     }
     return AddressLayout.formatLines(parts, defaultCountry, warnings::add);
