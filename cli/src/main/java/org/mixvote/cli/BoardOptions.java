@@ -4,6 +4,7 @@ import io.vertx.core.Vertx;
 import java.io.IOException;
 import java.net.URI;
 import java.net.URISyntaxException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -18,10 +19,13 @@ import org.mixvote.client.voting.VoterClient;
 import org.mixvote.common.DurableFiles;
 import org.mixvote.common.Hash;
 import org.mixvote.common.VerificationException;
+import org.mixvote.election.json.DocumentFiles;
 import org.mixvote.election.manifest.Manifest;
 import org.mixvote.election.participant.AddressBook;
+import org.mixvote.node.directory.NodeFile;
 import org.mixvote.node.directory.NodeSettings;
 import org.mixvote.node.directory.PinnedNode;
+import org.mixvote.tlog.BoardPaths;
 import org.mixvote.transport.Futures;
 import org.mixvote.transport.VertxFactory;
 import picocli.CommandLine.Option;
@@ -87,12 +91,46 @@ public final class BoardOptions {
 
   /** Fetches the pinned manifest and runs {@code action} with a client of its replicas. */
   public int runWithClient(ClientAction action) throws IOException {
+    return runWithManifest(Optional.empty(), action);
+  }
+
+  /** Like {@link #runWithClient}, but needs no replica if the manifest is on this machine. */
+  public int runWithLocalManifest(ClientAction action) throws IOException {
+    return runWithManifest(findLocalManifest(), action);
+  }
+
+  /** Returns the node's manifest, or {@code manifest.json} beside the addresses file, if pinned. */
+  private Optional<Manifest> findLocalManifest() throws IOException {
+    Hash pinnedElectionId = resolveElectionId();
+    Path file = addressesFile == null ? null : addressesFile.resolveSibling(BoardPaths.MANIFEST);
+    if (dataDirectory != null) {
+      file =
+          PinnedNode.read(dataDirectory)
+              .toSettings(dataDirectory, Map.of())
+              .requireFile(NodeFile.MANIFEST);
+    }
+    if (file == null || !Files.isRegularFile(file)) {
+      return Optional.empty();
+    }
+    return DocumentFiles.readDocument(
+        file,
+        bytes ->
+            Hash.compute(bytes).equals(pinnedElectionId)
+                ? Optional.of(Manifest.decode(bytes))
+                : Optional.empty());
+  }
+
+  private int runWithManifest(Optional<Manifest> localManifest, ClientAction action)
+      throws IOException {
     Hash pinnedElectionId = resolveElectionId();
     List<URI> urls = listReplicaUrls();
     Vertx vertx = VertxFactory.createVertx(1);
     try {
       Manifest manifest =
-          Futures.await(ManifestFetcher.fetchManifest(vertx, urls, pinnedElectionId, getTimeout()));
+          localManifest.isPresent()
+              ? localManifest.get()
+              : Futures.await(
+                  ManifestFetcher.fetchManifest(vertx, urls, pinnedElectionId, getTimeout()));
       try (VoterClient client = VoterClient.connect(vertx, manifest, urls)) {
         return action.run(manifest, client);
       } catch (SignedForkException fork) {

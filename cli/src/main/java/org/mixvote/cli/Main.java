@@ -22,6 +22,7 @@ import org.mixvote.cli.observer.ArchiveCommand;
 import org.mixvote.cli.observer.AuditCommand;
 import org.mixvote.cli.observer.StatusCommand;
 import org.mixvote.cli.page.PageCommand;
+import org.mixvote.cli.proposal.ConfirmCloseCommand;
 import org.mixvote.cli.proposal.PostponeCommand;
 import org.mixvote.cli.proposal.ReissueCommand;
 import org.mixvote.cli.rehearsal.DemoCommand;
@@ -128,6 +129,7 @@ public final class Main {
     commands.put("registrar", RegistrarCommand.class);
     commands.put("reissue", ReissueCommand.class);
     commands.put("postpone", PostponeCommand.class);
+    commands.put("confirm-close", ConfirmCloseCommand.class);
     commands.put("replica", ReplicaCommand.class);
     commands.put("mixer", MixerCommand.class);
     commands.put("preflight", PreflightCommand.class);

@@ -174,6 +174,9 @@ public final class Replica implements AutoCloseable {
     ReplicaApi api = createApi(board, state, finalLog, reporter);
     monitor.addReportRoute(api.getNodeRouter());
     addRoutes(api, data, state);
+    PendingPostponements postponements = PendingPostponements.start(directory, board, state);
+    resources.addResource(postponements);
+    api.getPublicRouter().decorateHandlers("/v1/entries", postponements::decorateHandler);
     data.getRelay().addRoutes(api.getNodeRouter(), decorator.trustee().relay());
     decorator.nodeRoutes().accept(api.getNodeRouter());
     PublicListener listener = startPublicListener(vertx, api, clock);

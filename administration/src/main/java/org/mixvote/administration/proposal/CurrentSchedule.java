@@ -1,15 +1,56 @@
 package org.mixvote.administration.proposal;
 
+import java.util.OptionalLong;
 import org.mixvote.client.status.ElectionStatus;
+import org.mixvote.common.MalformedDataException;
+import org.mixvote.election.entry.ElectionEntry;
+import org.mixvote.election.entry.Reschedule;
+import org.mixvote.election.entry.RescheduleEntry;
+import org.mixvote.election.manifest.Manifest;
+import org.mixvote.election.state.time.Schedule;
 
-/** What a postponement must know of the board. Times are epoch milliseconds. */
+/**
+ * What a proposal must know of the board. Times are epoch milliseconds.
+ *
+ * @param suspendedTimeMs the time of the suspending tick, while polls are suspended
+ */
 public record CurrentSchedule(
-    long openingTimeMs, long closingTimeMs, int rescheduleCount, boolean hasClosed) {
+    long openingTimeMs,
+    long closingTimeMs,
+    int rescheduleCount,
+    OptionalLong suspendedTimeMs,
+    boolean hasClosed) {
   static CurrentSchedule from(ElectionStatus status) {
+    boolean isSuspended = status.phase().equals("suspended");
     return new CurrentSchedule(
         status.scheduledOpenTimeMs(),
         status.closeTimeMs(),
         status.rescheduleCount(),
-        status.boardTimeMs() >= status.closeTimeMs());
+        isSuspended ? OptionalLong.of(status.waiting().sinceTimeMs()) : OptionalLong.empty(),
+        !isSuspended && status.boardTimeMs() >= status.closeTimeMs());
+  }
+
+  /** Returns the schedule of a board that has logged no postponement. */
+  public static CurrentSchedule createInitial(Manifest manifest) {
+    Schedule schedule = Schedule.createInitial(manifest);
+    return new CurrentSchedule(
+        schedule.openingTimeMs(),
+        schedule.closingTimeMs(),
+        0,
+        OptionalLong.empty(),
+        /* hasClosed= */ false);
+  }
+
+  /** Returns the schedule of a board whose last postponement is {@code entry}. */
+  public static CurrentSchedule createAfter(ElectionEntry entry) {
+    if (!(entry instanceof RescheduleEntry(Reschedule last, _))) {
+      throw new MalformedDataException("the receipt is not that of a postponement");
+    }
+    return new CurrentSchedule(
+        last.openingTimeMs(),
+        last.closingTimeMs(),
+        last.sequenceNumber() + 1,
+        OptionalLong.empty(),
+        /* hasClosed= */ false);
   }
 }

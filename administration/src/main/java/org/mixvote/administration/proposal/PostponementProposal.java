@@ -1,14 +1,11 @@
 package org.mixvote.administration.proposal;
 
-import com.fasterxml.jackson.annotation.JsonIgnore;
 import java.time.Duration;
 import java.time.Instant;
 import java.time.OffsetDateTime;
 import java.util.List;
 import org.mixvote.administration.draft.ElectionPreview;
 import org.mixvote.administration.output.Language;
-import org.mixvote.common.ByteReader;
-import org.mixvote.common.ByteWriter;
 import org.mixvote.common.Hash;
 import org.mixvote.common.MalformedDataException;
 import org.mixvote.common.VerificationException;
@@ -18,10 +15,7 @@ import org.mixvote.election.entry.RescheduleEntry;
 import org.mixvote.election.json.Constraints;
 import org.mixvote.election.json.Json;
 import org.mixvote.election.manifest.Manifest;
-import org.mixvote.election.participant.KeyFile;
-import org.mixvote.election.participant.Role;
 import org.mixvote.tlog.ReplicaSignature;
-import org.mixvote.tlog.key.Signature;
 
 /**
  * Asks a quorum of replica operators to move the close.
@@ -34,7 +28,7 @@ public record PostponementProposal(
     int sequenceNumber,
     OffsetDateTime openingTime,
     OffsetDateTime closingTime)
-    implements Proposal<ReplicaSignature> {
+    implements QuorumProposal {
   /** A postponement cannot be undone, so a mistyped month or year must not pass. */
   private static final Duration MAXIMUM_DELAY = Duration.ofDays(21);
 
@@ -50,7 +44,7 @@ public record PostponementProposal(
   }
 
   public static PostponementProposal create(
-      Manifest manifest, CurrentSchedule current, OffsetDateTime closingTime) {
+      Manifest manifest, CurrentSchedule current, OffsetDateTime closingTime, Instant now) {
     if (current.hasClosed()) {
       throw new VerificationException(
           "postponement.polls_closed", "polls have closed, and cannot reopen");
@@ -64,6 +58,10 @@ public record PostponementProposal(
           "the new closing time is %s, expected one within %s days after the current one, %s"
               .formatted(closingTime, MAXIMUM_DELAY.toDays(), currentClosingTime));
     }
+    if (!closingTime.toInstant().isAfter(now) && !manifest.isRehearsal()) {
+      throw new VerificationException(
+          "postponement.closing_time", "the new closing time %s has passed".formatted(closingTime));
+    }
     OffsetDateTime openingTime =
         Instant.ofEpochMilli(current.openingTimeMs())
             .atOffset(manifest.getOpeningTime().getOffset());
@@ -73,25 +71,6 @@ public record PostponementProposal(
         current.rescheduleCount(),
         openingTime,
         closingTime);
-  }
-
-  /** Returns the content of a signature file. */
-  public byte[] createSignatureFile(Manifest manifest, KeyFile replicaKey) {
-    ReplicaSignature signature = toReschedule().sign(manifest, replicaKey);
-    ByteWriter writer = ProposalFiles.startSignatureFile(this, signature.replicaIndex());
-    signature.signature().encode(writer);
-    return writer.toBytes();
-  }
-
-  @JsonIgnore
-  @Override
-  public Role getSignerRole() {
-    return Role.REPLICA;
-  }
-
-  @Override
-  public int countRequiredSigners(Manifest manifest) {
-    return manifest.getLogIdentity().getQuorumSize();
   }
 
   /** Shows times at the manifest's UTC offsets, so that the proposer cannot disguise them. */
@@ -105,7 +84,7 @@ public record PostponementProposal(
         That is %s %s than the manifest's time, %s.
         The opening time %s %s.
         This is change %s of the schedule. %s
-        It needs the signatures of %s of %s replicas, and must be submitted before polls close.
+        It needs the signatures of %s of %s replicas, and must be submitted before polls close or a suspension ends.
         """
         .formatted(
             manifest.getTitle().getText("en"),
@@ -124,13 +103,8 @@ public record PostponementProposal(
   }
 
   @Override
-  public ReplicaSignature decodeSignature(ByteReader reader, Manifest manifest, int signerIndex) {
-    Signature signature = Signature.decode(reader);
-    manifest
-        .getLogIdentity()
-        .getReplicaKey(signerIndex)
-        .verify("reschedule.signature", toReschedule().buildSignedMessage(manifest), signature);
-    return new ReplicaSignature(signerIndex, signature);
+  public byte[] buildSignedMessage(Manifest manifest) {
+    return toReschedule().buildSignedMessage(manifest);
   }
 
   @Override

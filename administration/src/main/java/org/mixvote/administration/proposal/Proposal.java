@@ -12,7 +12,7 @@ import org.mixvote.election.participant.Role;
  *
  * @param <S> what one signer contributes
  */
-public sealed interface Proposal<S> permits ReissueProposal, PostponementProposal {
+public sealed interface Proposal<S> permits ReissueProposal, QuorumProposal {
   int FORMAT_VERSION = 1;
 
   Hash electionId();

@@ -24,6 +24,15 @@ public final class ProposalFiles {
       ByteWriter.withLabel("mixvote/v1/proposal-signature").toBytes();
   private static final int MAXIMUM_SIGNATURE_FILE_BYTE_COUNT = 4096;
 
+  private static final Map<Class<?>, String> COMMAND_NAMES =
+      Map.of(
+          ReissueProposal.class,
+          "reissue",
+          PostponementProposal.class,
+          "postpone",
+          CloseConfirmationProposal.class,
+          "confirm-close");
+
   private ProposalFiles() {}
 
   public static void writeProposal(Path file, Proposal<?> proposal) throws IOException {
@@ -32,7 +41,7 @@ public final class ProposalFiles {
 
   public static <P extends Proposal<?>> P readProposal(Path file, Class<P> type, Manifest manifest)
       throws IOException {
-    String commandName = type.equals(ReissueProposal.class) ? "reissue" : "postpone";
+    String commandName = COMMAND_NAMES.get(type);
     P proposal =
         DocumentFiles.readJson(file, type, "a proposal from '" + commandName + " propose'");
     if (!proposal.electionId().equals(manifest.getElectionId())) {

@@ -131,6 +131,15 @@ class ProposalTest {
   }
 
   @Test
+  void refusesAClosingTimeThatHasPassed() {
+    assertThatThrownBy(
+            () ->
+                PostponementProposal.create(
+                    manifest, CurrentSchedule.createInitial(manifest), LATER, LATER.toInstant()))
+        .hasMessageContaining("has passed");
+  }
+
+  @Test
   void statesAPostponementAtTheManifestsOffset() {
     assertThat(
             proposePostponement(LATER.withOffsetSameInstant(ZoneOffset.ofHours(-9)))
@@ -192,8 +201,10 @@ class ProposalTest {
             schedule.openingTimeMs(),
             schedule.closingTimeMs(),
             schedule.rescheduleCount(),
+            schedule.suspendedTimeMs(),
             schedule.hasClosed()),
-        closingTime);
+        closingTime,
+        Instant.EPOCH);
   }
 
   private byte[][] signPostponement(PostponementProposal proposal, int... replicaIndexes) {

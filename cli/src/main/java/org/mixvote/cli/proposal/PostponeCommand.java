@@ -1,18 +1,24 @@
 package org.mixvote.cli.proposal;
 
 import java.io.IOException;
+import java.nio.file.Path;
 import java.time.OffsetDateTime;
 import java.time.ZoneOffset;
 import java.time.temporal.ChronoUnit;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
 import org.mixvote.administration.draft.ElectionTimes;
+import org.mixvote.administration.proposal.CurrentSchedule;
 import org.mixvote.administration.proposal.PostponementProposal;
 import org.mixvote.administration.proposal.Proposal;
-import org.mixvote.administration.proposal.ProposalClient;
+import org.mixvote.administration.proposal.ProposalFiles;
+import org.mixvote.cli.CommandClock;
 import org.mixvote.cli.UsageException;
 import org.mixvote.client.voting.VoterClient;
+import org.mixvote.election.entry.ElectionEntry;
 import org.mixvote.election.manifest.Manifest;
-import org.mixvote.election.participant.Role;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 
 /** Moves the close of polls. */
@@ -36,17 +42,38 @@ public final class PostponeCommand {
             "Such as \"2030-03-03 23:00 Europe/Zurich\". A rehearsal also takes an earlier time, or now.")
     String closingTimeText;
 
+    @Option(
+        names = "--postponement",
+        paramLabel = "FILE",
+        description = "If no replica answers: the receipt of the last postponement, if any.")
+    @Nullable Path receiptFile;
+
+    @Mixin CommandClock time;
+
     @Override
     Proposal<?> createProposal(Manifest manifest, VoterClient voterClient) throws IOException {
       OffsetDateTime closingTime = parseClosingTime();
-      try (ProposalClient client = ProposalSteps.openClient(manifest, board)) {
-        return PostponementProposal.create(manifest, client.fetchSchedule(), closingTime);
+      Optional<CurrentSchedule> reported = fetchSchedule(manifest);
+      return PostponementProposal.create(
+          manifest,
+          reported.isPresent() ? reported.get() : assumeSchedule(manifest),
+          closingTime,
+          time.getClock().instant());
+    }
+
+    private CurrentSchedule assumeSchedule(Manifest manifest) throws IOException {
+      if (receiptFile != null) {
+        return CurrentSchedule.createAfter(
+            ElectionEntry.fromEntry(ProposalFiles.readReceipt(receiptFile, manifest).getEntry()));
       }
+      output.printProgress(
+          "warning: the proposal assumes the manifest's schedule. If that was ever changed, the board will refuse it: pass the receipt of the last change with --postponement");
+      return CurrentSchedule.createInitial(manifest);
     }
 
     private OffsetDateTime parseClosingTime() {
       if (closingTimeText.equals("now")) {
-        return OffsetDateTime.now(ZoneOffset.UTC).truncatedTo(ChronoUnit.SECONDS);
+        return time.getClock().instant().atOffset(ZoneOffset.UTC).truncatedTo(ChronoUnit.SECONDS);
       }
       return ElectionTimes.parseTime(
               closingTimeText,
@@ -65,15 +92,9 @@ public final class PostponeCommand {
   }
 
   @Command(name = "sign", description = "Show the proposal, and sign as a replica's operator.")
-  static final class Sign extends ProposalSteps.Sign<PostponementProposal> {
+  static final class Sign extends ProposalSteps.SignAsReplica<PostponementProposal> {
     Sign() {
       super(PostponementProposal.class);
-    }
-
-    @Override
-    byte[] signProposal(PostponementProposal proposal, Manifest manifest) throws IOException {
-      requireConfirmation(proposal.formatText(manifest));
-      return proposal.createSignatureFile(manifest, key.readKey(Role.REPLICA));
     }
   }
 

@@ -6,10 +6,13 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.Callable;
+import org.mixvote.administration.proposal.CurrentSchedule;
 import org.mixvote.administration.proposal.Proposal;
 import org.mixvote.administration.proposal.ProposalClient;
 import org.mixvote.administration.proposal.ProposalFiles;
+import org.mixvote.administration.proposal.QuorumProposal;
 import org.mixvote.cli.BoardOptions;
 import org.mixvote.cli.ExitStatus;
 import org.mixvote.cli.ManifestOptions;
@@ -22,6 +25,7 @@ import org.mixvote.client.voting.VoterClient;
 import org.mixvote.common.DurableFiles;
 import org.mixvote.election.entry.ElectionEntry;
 import org.mixvote.election.manifest.Manifest;
+import org.mixvote.election.participant.Role;
 import org.mixvote.tlog.checkpoint.Receipt;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -45,10 +49,17 @@ final class ProposalSteps {
 
     abstract Proposal<?> createProposal(Manifest manifest, VoterClient client) throws IOException;
 
+    /** Returns the board's schedule, or empty if no replica answers. */
+    Optional<CurrentSchedule> fetchSchedule(Manifest manifest) throws IOException {
+      try (ProposalClient client = openClient(manifest, board)) {
+        return client.fetchSchedule(warning -> output.printProgress("warning: " + warning));
+      }
+    }
+
     @Override
     public Integer call() throws IOException {
       OutputFiles.prepareNewFiles(proposalFile);
-      return board.runWithClient(
+      return board.runWithLocalManifest(
           (manifest, client) -> {
             Proposal<?> proposal = createProposal(manifest, client);
             ProposalFiles.writeProposal(proposalFile, proposal);
@@ -147,6 +158,18 @@ final class ProposalSteps {
     }
   }
 
+  abstract static class SignAsReplica<P extends QuorumProposal> extends Sign<P> {
+    SignAsReplica(Class<P> type) {
+      super(type);
+    }
+
+    @Override
+    byte[] signProposal(P proposal, Manifest manifest) throws IOException {
+      requireConfirmation(proposal.formatText(manifest));
+      return proposal.createSignatureFile(manifest, key.readKey(Role.REPLICA));
+    }
+  }
+
   abstract static class Submit<P extends Proposal<?>> extends ProposalReader<P> {
     @Mixin BoardOptions board;
 
@@ -172,7 +195,7 @@ final class ProposalSteps {
     @Override
     public Integer call() throws IOException {
       OutputFiles.prepareNewFiles(receiptFile);
-      return board.runWithClient((manifest, _) -> submitProposal(manifest));
+      return board.runWithLocalManifest((manifest, _) -> submitProposal(manifest));
     }
 
     private int submitProposal(Manifest manifest) throws IOException {

@@ -18,7 +18,7 @@ public record Reschedule(int sequenceNumber, long openingTimeMs, long closingTim
   public static final int MAXIMUM_COUNT = 1000;
 
   /** The last millisecond of the year 9999. */
-  private static final long MAXIMUM_TIME_MS = 253_402_300_799_999L;
+  public static final long MAXIMUM_TIME_MS = 253_402_300_799_999L;
 
   public Reschedule {
     requireRange("sequenceNumber", sequenceNumber, 0, MAXIMUM_COUNT - 1);

@@ -13,6 +13,11 @@ public record RescheduleEntry(Reschedule reschedule, List<ReplicaSignature> sign
     signatures = ReplicaSignature.sort(signatures);
   }
 
+  /** Tells whether {@code entry} has the type of a reschedule, without decoding it. */
+  public static boolean isReschedule(byte[] entry) {
+    return entry.length > 0 && entry[0] == EntryFormat.RESCHEDULE;
+  }
+
   /** Throws a {@code VerificationException} unless a quorum of distinct replicas has signed. */
   public void verifySignatures(Manifest manifest) {
     manifest

@@ -19,6 +19,7 @@ import org.junit.platform.commons.support.ReflectionSupport;
 import org.mixvote.administration.draft.DraftFile;
 import org.mixvote.administration.draft.ElectionDraft;
 import org.mixvote.administration.draft.ElectionFile;
+import org.mixvote.administration.proposal.CloseConfirmationProposal;
 import org.mixvote.administration.proposal.PostponementProposal;
 import org.mixvote.administration.proposal.Proposal;
 import org.mixvote.administration.proposal.ProposalFiles;
@@ -132,6 +133,7 @@ record FileTargets(Path directory) {
             1, HASH, 0, manifest.getOpeningTime(), manifest.getClosingTime().plusHours(1));
     return List.of(
         createProposalTarget("postponement.json", postponement),
+        createProposalTarget("close.json", new CloseConfirmationProposal(1, HASH, 1)),
         createProposalTarget("reissue.json", new ReissueProposal(1, HASH, 0, Point.GENERATOR)),
         createTarget(
             "proposal-signature",

@@ -1,0 +1,189 @@
+package org.mixvote.replica;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.NavigableMap;
+import java.util.Optional;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executors;
+import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.TimeUnit;
+import org.mixvote.board.Board;
+import org.mixvote.board.state.Entry;
+import org.mixvote.board.state.SubmissionResult;
+import org.mixvote.common.Directories;
+import org.mixvote.common.DurableFiles;
+import org.mixvote.election.entry.ElectionEntry;
+import org.mixvote.election.entry.Reschedule;
+import org.mixvote.election.entry.RescheduleEntry;
+import org.mixvote.election.state.ElectionSnapshot;
+import org.mixvote.election.state.ElectionState;
+import org.mixvote.election.state.rejection.RejectedEntryException;
+import org.mixvote.replica.admission.EntryAdmission;
+import org.mixvote.transport.http.HttpStatusException;
+import org.mixvote.transport.http.RouteHandler;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Keeps signed postponements on disk and submits them until the board has decided on them, so that
+ * one submitted during an outage takes effect afterwards, even if this replica restarts.
+ */
+final class PendingPostponements implements AutoCloseable {
+  private static final Logger LOGGER = LoggerFactory.getLogger(PendingPostponements.class);
+  private static final long SUBMISSION_INTERVAL_MS = 250;
+
+  private final Path directory;
+  private final Board board;
+  private final ElectionState state;
+
+  /** Confines the fields below after the start. */
+  private final ScheduledExecutorService executor =
+      Executors.newSingleThreadScheduledExecutor(
+          Thread.ofPlatform().name("postponements").daemon().factory());
+
+  /** For each sequence number, the entry with the latest closing time. */
+  private final NavigableMap<Integer, RescheduleEntry> entries = new TreeMap<>();
+
+  private CompletableFuture<?> submission = CompletableFuture.completedFuture(null);
+
+  private PendingPostponements(Path directory, Board board, ElectionState state) {
+    this.directory = directory;
+    this.board = board;
+    this.state = state;
+  }
+
+  static PendingPostponements start(Path dataDirectory, Board board, ElectionState state)
+      throws IOException {
+    PendingPostponements pending =
+        new PendingPostponements(dataDirectory.resolve("postponements"), board, state);
+    if (Files.isDirectory(pending.directory)) {
+      Directories.listFiles(pending.directory).forEach(pending::loadEntry);
+    }
+    var _ =
+        pending.executor.scheduleWithFixedDelay(
+            pending::submitFirstEntry, 0, SUBMISSION_INTERVAL_MS, TimeUnit.MILLISECONDS);
+    return pending;
+  }
+
+  /**
+   * Stores each valid postponement before {@code handler}, which needs a running board, gets it.
+   */
+  RouteHandler decorateHandler(RouteHandler handler) {
+    RouteHandler storingHandler =
+        RouteHandler.startOn(
+            executor,
+            request -> {
+              if (storeEntry(request.getBody()) && !board.isReady()) {
+                throw new HttpStatusException(
+                    503,
+                    "postponement_pending",
+                    "the board is down; this replica submits the postponement when it returns");
+              }
+              return handler.handle(request);
+            });
+    return request ->
+        (RescheduleEntry.isReschedule(request.getBody()) ? storingHandler : handler)
+            .handle(request);
+  }
+
+  @Override
+  public void close() {
+    executor.close();
+  }
+
+  private void loadEntry(Path file) {
+    try {
+      verifyEntry(Files.readAllBytes(file)).ifPresent(this::addEntry);
+    } catch (IOException exception) {
+      LOGGER.warn("cannot read the pending postponement {}", file, exception);
+    }
+  }
+
+  /** Returns whether the postponement in {@code bytes} is now pending. */
+  private boolean storeEntry(byte[] bytes) {
+    Optional<RescheduleEntry> entry = verifyEntry(bytes);
+    if (entry.isEmpty()) {
+      return false;
+    }
+    if (addEntry(entry.get())) {
+      try {
+        DurableFiles.createDirectories(directory);
+        DurableFiles.writeFile(getFile(entry.get()), bytes);
+      } catch (IOException exception) {
+        LOGGER.warn("the postponement is pending only until this replica stops", exception);
+      }
+    }
+    return entries.values().stream()
+        .map(RescheduleEntry::reschedule)
+        .anyMatch(entry.get().reschedule()::equals);
+  }
+
+  /** Returns the entry if a quorum has signed it, and it is valid now or may become so. */
+  private Optional<RescheduleEntry> verifyEntry(byte[] bytes) {
+    if (!RescheduleEntry.isReschedule(bytes) || !state.preverify(List.of(bytes)).isEmpty()) {
+      return Optional.empty();
+    }
+    RescheduleEntry entry = (RescheduleEntry) ElectionEntry.fromEntry(bytes);
+    ElectionSnapshot snapshot = state.getSnapshot();
+    try {
+      snapshot
+          .schedule()
+          .withReschedule(
+              entry.reschedule(), snapshot.clock().timeMs(), snapshot.manifest().isRehearsal());
+      return Optional.of(entry);
+    } catch (RejectedEntryException exception) {
+      return exception.getRejection().isPermanent() ? Optional.empty() : Optional.of(entry);
+    }
+  }
+
+  private boolean addEntry(RescheduleEntry entry) {
+    Reschedule reschedule = entry.reschedule();
+    RescheduleEntry previous = entries.get(reschedule.sequenceNumber());
+    if (previous != null && previous.reschedule().closingTimeMs() >= reschedule.closingTimeMs()) {
+      return false;
+    }
+    entries.put(reschedule.sequenceNumber(), entry);
+    return true;
+  }
+
+  private void submitFirstEntry() {
+    if (!entries.isEmpty() && submission.isDone() && board.isReady()) {
+      RescheduleEntry entry = entries.firstEntry().getValue();
+      submission =
+          board
+              .submit(Entry.of(entry.toEntry()))
+              .orTimeout(EntryAdmission.BOARD_TIMEOUT.toMillis(), TimeUnit.MILLISECONDS)
+              .thenAcceptAsync(result -> handleResult(entry, result), executor);
+    }
+  }
+
+  private void handleResult(RescheduleEntry entry, SubmissionResult result) {
+    switch (result) {
+      case SubmissionResult.Logged _ -> removeEntry(entry);
+      case SubmissionResult.Rejected rejected -> {
+        LOGGER.warn(
+            "the pending {} is refused: {}", entry.reschedule(), rejected.rejection().message());
+        removeEntry(entry);
+      }
+      case SubmissionResult.Overloaded _, SubmissionResult.Unavailable _ -> {}
+    }
+  }
+
+  private void removeEntry(RescheduleEntry entry) {
+    if (entries.remove(entry.reschedule().sequenceNumber(), entry)) {
+      try {
+        Files.deleteIfExists(getFile(entry));
+      } catch (IOException exception) {
+        LOGGER.warn("cannot delete {}", getFile(entry), exception);
+      }
+    }
+  }
+
+  private Path getFile(RescheduleEntry entry) {
+    return directory.resolve(Integer.toString(entry.reschedule().sequenceNumber()));
+  }
+}
