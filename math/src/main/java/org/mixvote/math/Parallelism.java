@@ -57,8 +57,8 @@ public final class Parallelism {
   }
 
   /** Calls {@code action} in this thread; other threads help its loops only when otherwise idle. */
-  public static <T> T callInBackground(Supplier<T> action) {
-    return WorkerPool.callInBackground(action);
+  public static <T> T callAtLowPriority(Supplier<T> action) {
+    return WorkerPool.callAtLowPriority(action);
   }
 
   /**
@@ -78,9 +78,9 @@ public final class Parallelism {
     WorkerPool.setBackgroundRestricted(isRestricted);
   }
 
-  /** Like {@link #callInBackground}, without a result. */
-  public static void runInBackground(Runnable action) {
-    callInBackground(
+  /** Like {@link #callAtLowPriority}, without a result. */
+  public static void runAtLowPriority(Runnable action) {
+    callAtLowPriority(
         () -> {
           action.run();
           return action;

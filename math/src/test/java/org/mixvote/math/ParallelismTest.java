@@ -121,7 +121,7 @@ class ParallelismTest extends MultiThreadedTestBase {
                   release.join();
                 });
     Thread background =
-        Thread.ofPlatform().start(() -> Parallelism.runInBackground(backgroundLoop));
+        Thread.ofPlatform().start(() -> Parallelism.runAtLowPriority(backgroundLoop));
     startedTasks.acquire(Parallelism.getThreadCount());
     AtomicIntegerArray counts = new AtomicIntegerArray(3);
     Parallelism.forEachIndex(3, counts::incrementAndGet);

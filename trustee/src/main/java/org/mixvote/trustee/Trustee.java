@@ -8,7 +8,6 @@ import java.util.concurrent.Future;
 import org.jspecify.annotations.Nullable;
 import org.mixvote.election.participant.TrusteeId;
 import org.mixvote.election.state.ElectionSnapshot;
-import org.mixvote.election.verification.TranscriptVerifier;
 import org.mixvote.tlog.checkpoint.CertifiedCheckpoint;
 import org.mixvote.tlog.checkpoint.ForkException;
 import org.mixvote.trustee.board.BoardView;
@@ -28,6 +27,7 @@ import org.mixvote.trustee.duty.Publisher;
 import org.mixvote.trustee.duty.ReceptionDuty;
 import org.mixvote.trustee.duty.ShuffleDuty;
 import org.mixvote.trustee.duty.VerificationDuty;
+import org.mixvote.trustee.pipeline.CascadePipeline;
 import org.mixvote.trustee.prover.SeededProver;
 import org.mixvote.trustee.prover.TrusteeProver;
 import org.mixvote.trustee.storage.TrusteeDirectory;
@@ -47,6 +47,7 @@ public final class Trustee implements AutoCloseable {
   private final TrusteeBoard board;
   private final TrusteeDirectory directory;
   private final CheckpointGuard guard;
+  private final CascadePipeline pipeline;
   private final ViewFeed views = new ViewFeed();
   private final DutyRunner runner = new DutyRunner(views, this::handleAlarm);
   private final CompletableFuture<Void> termination = new CompletableFuture<>();
@@ -67,6 +68,9 @@ public final class Trustee implements AutoCloseable {
     this.board = board;
     this.directory = directory;
     this.guard = new CheckpointGuard(board, directory, views);
+    this.pipeline =
+        new CascadePipeline(
+            options.manifest(), board, Optional.of(options.directory().resolve("cache")));
   }
 
   /** Locks the data directory and starts following {@code board}, which may still be offline. */
@@ -124,7 +128,7 @@ public final class Trustee implements AutoCloseable {
         snapshot.map(ElectionSnapshot::getPhase).orElse(null),
         current != null && current.isPrecomputationFinished(snapshot.orElseThrow()),
         current == null ? 0 : current.verification().getVerifiedCommitmentCount(),
-        current == null ? 0 : current.verification().getVerifiedShuffleCount(),
+        current == null ? 0 : current.verification().getProcessedShuffleCount(),
         termination.state() == Future.State.FAILED ? termination.exceptionNow().toString() : null);
   }
 
@@ -151,6 +155,7 @@ public final class Trustee implements AutoCloseable {
 
   private void followBoard() throws IOException, InterruptedException {
     guard.admitNextView();
+    findNewestSnapshot().ifPresent(pipeline::recordSnapshot);
     if (progress == null) {
       progress = startDuties(createContext());
     }
@@ -158,17 +163,19 @@ public final class Trustee implements AutoCloseable {
 
   /** Requires a view, because the secrets depend on the log's first entry. */
   private DutyContext createContext() {
-    TranscriptVerifier verifier =
-        new TranscriptVerifier(
-            options.manifest(), board, Optional.of(options.directory().resolve("cache")));
+
     TrusteeProver prover =
-        new SeededProver(options.manifest(), options.key(), views.getFirstEntryHash(), verifier);
+        new SeededProver(
+            options.manifest(),
+            options.key(),
+            views.getFirstEntryHash(),
+            pipeline.getShuffleSession());
     return new DutyContext(
         self,
         views,
         new Publisher(board, runner::isStopped),
         options.decorator().prover().apply(prover),
-        verifier,
+        pipeline,
         directory,
         guard);
   }
@@ -182,7 +189,7 @@ public final class Trustee implements AutoCloseable {
     runner.startDuty("precomputation", precomputation);
     runner.startDuty("preparation", new PreparationDuty(context));
     runner.startDuty("verification", verification);
-    runner.startDuty("reception", new ReceptionDuty(context, board, verification));
+    runner.startDuty("reception", new ReceptionDuty(context, board));
     runner.startDuty("shuffle", new ShuffleDuty(context, factorCache, board));
     runner.startDuty("decryption", new DecryptionDuty(context));
     runner.startDuty("aggregate-shares", new AggregateShareDuty(context));

@@ -45,11 +45,11 @@ import org.mixvote.election.state.ElectionSnapshot;
 import org.mixvote.election.state.count.PlaintextClaim;
 import org.mixvote.election.testing.ElectionDriver;
 import org.mixvote.election.testing.TestElection;
-import org.mixvote.election.verification.DecryptionChecker;
-import org.mixvote.election.verification.TranscriptVerifier;
 import org.mixvote.math.Parallelism;
 import org.mixvote.math.Point;
 import org.mixvote.tlog.blob.StoredBlob;
+import org.mixvote.trustee.pipeline.CascadePipeline;
+import org.mixvote.trustee.pipeline.DecryptionChecker;
 import org.mixvote.trustee.prover.SeededProver;
 import org.mixvote.trustee.prover.TrusteeProver;
 
@@ -70,7 +70,7 @@ public final class ElectionBenchmark {
   private final Manifest manifest;
   private final ElectionDriver driver;
   private final ArchiveBoard board;
-  private final TranscriptVerifier verifier;
+  private final CascadePipeline verifier;
 
   private record PreparedMixer(
       TrusteeId id, TrusteeProver prover, ShuffleFactors factors, StoredBlob keepList) {}
@@ -82,7 +82,7 @@ public final class ElectionBenchmark {
     manifest = election.getManifest();
     driver = new ElectionDriver(election);
     board = new ArchiveBoard(election, archiveDirectory);
-    verifier = new TranscriptVerifier(manifest, board, Optional.empty());
+    verifier = new CascadePipeline(manifest, board, Optional.empty());
   }
 
   public static void main(String[] arguments) throws IOException {
@@ -283,7 +283,10 @@ public final class ElectionBenchmark {
 
   private TrusteeProver createProver(TrusteeId trustee) {
     return new SeededProver(
-        manifest, election.getKey(trustee), driver.getSnapshot().getFirstEntryHash(), verifier);
+        manifest,
+        election.getKey(trustee),
+        driver.getSnapshot().getFirstEntryHash(),
+        verifier.getShuffleSession());
   }
 
   private Map<Integer, Deal> getDeals(TrusteeId trustee) {

@@ -22,7 +22,7 @@ import org.mixvote.common.VerificationException;
 import org.mixvote.crypto.shuffle.VerificatumWriter;
 import org.mixvote.crypto.verificatum.ProtocolParameters;
 import org.mixvote.election.participant.TrusteeId;
-import org.mixvote.election.verification.TranscriptVerifier;
+import org.mixvote.election.verification.CascadeVerifier;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -67,8 +67,7 @@ final class ExportVerificatumCommand implements Callable<Integer> {
 
   private List<String> exportShuffles(BoardSource source, AuditedElection election)
       throws IOException {
-    TranscriptVerifier verifier =
-        new TranscriptVerifier(election.manifest(), source, Optional.empty());
+    CascadeVerifier verifier = new CascadeVerifier(election.manifest(), source);
     List<String> directories = new ArrayList<>();
     for (TrusteeId author : election.transcript().acceptedShuffles()) {
       int position = directories.size() + 1;

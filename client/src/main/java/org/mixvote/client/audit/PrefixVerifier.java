@@ -17,6 +17,7 @@ import org.mixvote.election.state.ElectionSnapshot;
 import org.mixvote.election.state.ElectionState;
 import org.mixvote.election.state.cascade.Review;
 import org.mixvote.election.verification.BatchChecker;
+import org.mixvote.election.verification.CascadeVerifier;
 import org.mixvote.election.verification.TranscriptReport;
 import org.mixvote.election.verification.TranscriptVerifier;
 import org.mixvote.tlog.LogIdentity;
@@ -52,8 +53,8 @@ final class PrefixVerifier {
     this.stateFile = stateFile;
     this.progressListener = progressListener;
     this.blobs = new BlobCoverage(source, progressListener);
-    this.verifier = new TranscriptVerifier(manifest, blobs, Optional.empty());
-    this.batches = verifier.createBatchChecker(state.verifiedProofs());
+    this.batches = new BatchChecker(new CascadeVerifier(manifest, blobs), state.verifiedProofs());
+    this.verifier = new TranscriptVerifier(manifest, blobs, batches);
     this.resumedProofs = Set.copyOf(state.verifiedProofs());
     blobs.addBlobs(getSnapshot().blobs());
     verifier.verifyRoll();
@@ -88,7 +89,7 @@ final class PrefixVerifier {
   }
 
   TranscriptReport verifyResult() {
-    return verifier.verifyTranscript(getSnapshot());
+    return verifier.verifyOutcome(getSnapshot());
   }
 
   /**

@@ -7,7 +7,6 @@ import static org.mixvote.election.participant.TrusteeId.ofReplica;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import java.util.function.BiFunction;
 import java.util.function.Consumer;
 import java.util.function.UnaryOperator;
@@ -22,11 +21,8 @@ import org.mixvote.crypto.shuffle.ShuffleProof;
 import org.mixvote.election.entry.CommitmentMessage;
 import org.mixvote.election.entry.ShuffleMessage;
 import org.mixvote.election.result.Tally;
-import org.mixvote.election.state.ElectionSnapshot;
 import org.mixvote.election.verification.BlobRecords;
-import org.mixvote.election.verification.DecryptionChecker;
 import org.mixvote.election.verification.ProvingTrustees;
-import org.mixvote.election.verification.TranscriptVerifier;
 import org.mixvote.math.PointArray;
 
 /** Logs that obey the state rules, but whose proofs do not support the replicas' decisions. */
@@ -184,16 +180,10 @@ final class FalseProofSamples {
   /** Each shard has the plaintexts of the next, so the totals are right but unproven. */
   private static void certifySwappedPlaintexts(SampleElection run) {
     run.finishShares();
-    ElectionSnapshot snapshot = run.driver.getSnapshot();
-    DecryptionChecker checker =
-        new TranscriptVerifier(snapshot.manifest(), run.trustees, Optional.empty())
-            .getDecryptionChecker(snapshot);
+
     List<Integer> sourceShards = List.of(1, 2, 3, 0);
     for (int index = 0; index < sourceShards.size(); index++) {
-      PointArray plaintexts =
-          checker
-              .combineShares(snapshot, sourceShards.get(index), snapshot.count().shares())
-              .orElseThrow();
+      PointArray plaintexts = run.trustees.combineShares(sourceShards.get(index));
       run.trustees.postPlaintexts(
           ofReplica(index), index, _ -> RecordCodec.encodePoints(plaintexts));
     }

@@ -10,7 +10,6 @@ import java.util.HexFormat;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import java.util.Set;
 import java.util.function.Consumer;
 import org.mixvote.client.board.BoardSource;
@@ -34,6 +33,8 @@ import org.mixvote.election.participant.TrusteeId;
 import org.mixvote.election.state.ElectionSnapshot;
 import org.mixvote.election.state.ceremony.Ceremony;
 import org.mixvote.election.state.count.PlaintextClaim;
+import org.mixvote.election.verification.AuthorContexts;
+import org.mixvote.election.verification.CascadeVerifier;
 import org.mixvote.election.verification.TranscriptVerifier;
 import org.mixvote.math.MultiScalarMultiplication;
 import org.mixvote.math.Point;
@@ -54,7 +55,7 @@ final class VectorValues {
 
   private VectorValues(ElectionSnapshot snapshot, BoardSource source) {
     this.snapshot = snapshot;
-    verifier = new TranscriptVerifier(snapshot.manifest(), source, Optional.empty());
+    verifier = new TranscriptVerifier(snapshot.manifest(), source);
     rho = ProtocolParameters.fromElectionId(snapshot.manifest().getElectionId()).computeRho();
     h = IndependentGenerators.deriveGenerators(rho, snapshot.manifest().getRollSize());
   }
@@ -70,7 +71,8 @@ final class VectorValues {
     vectors.addPrimitives();
     TrusteeId author =
         snapshot.cascade().orElseThrow().getAcceptedShuffles().getFirst().getAuthor();
-    ShuffleTranscript transcript = vectors.verifier.openShuffle(snapshot, author);
+    ShuffleTranscript transcript =
+        new CascadeVerifier(snapshot.manifest(), source).openShuffle(snapshot, author);
     vectors.addCommitment(author, transcript.commitment());
     vectors.addShuffle(author, transcript);
     vectors.addDecryption();
@@ -144,7 +146,8 @@ final class VectorValues {
                     .writePoint(proof.dPrime()));
     Point c = u.sum().subtract(h.sum());
     assertThat(c.multiply(v).add(proof.cPrime())).isEqualTo(Point.multiplyGenerator(proof.kC()));
-    addValue(author + ": author", verifier.getAuthorContext(author).toBytes());
+    addValue(
+        author + ": author", AuthorContexts.computeContext(snapshot.manifest(), author).toBytes());
     addValue(author + " commitment: seed", seed.toBytes());
     addValue(author + " commitment: v", v.toBytes());
     addValue(author + " commitment: C", c.toBytes());

@@ -1,7 +1,9 @@
 package org.mixvote.crypto.shuffle;
 
 import java.util.Queue;
+import java.util.concurrent.CancellationException;
 import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.function.BooleanSupplier;
 import org.mixvote.common.Hash;
 import org.mixvote.crypto.elgamal.Ciphertext;
 import org.mixvote.crypto.elgamal.CiphertextList;
@@ -19,19 +21,24 @@ public record BatchedInput(Hash seed, Point a, Ciphertext b) {
    *
    * @param u the prover's commitment, shrunk to the size of {@code input}
    * @param deferred what remains of the shuffles that led to {@code input}
+   * @throws CancellationException if {@code isCancelled} holds at the start of a segment
    */
   public static BatchedInput compute(
       ShuffleSession session,
       Hash seed,
       PointArray u,
       CiphertextList input,
-      DeferredSums deferred) {
+      DeferredSums deferred,
+      BooleanSupplier isCancelled) {
     ScalarArray exponents = session.deriveExponents(seed, input.size());
     DeferredSums.Weighted weighted = deferred.applyWeight(() -> seed);
     Queue<ProofSums> segmentSums = new ConcurrentLinkedQueue<>();
     Segments.forEachSegment(
         Segments.splitList(input.size()),
         segment -> {
+          if (isCancelled.getAsBoolean()) {
+            throw new CancellationException("the sums for seed " + seed + " were cancelled");
+          }
           ScalarArray e = segment.slice(exponents);
           CiphertextList list = input.slice(segment);
           segmentSums.add(

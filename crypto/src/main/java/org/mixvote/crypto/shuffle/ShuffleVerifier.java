@@ -64,7 +64,7 @@ public final class ShuffleVerifier {
   }
 
   BatchedInput batchInput() {
-    return BatchedInput.compute(session, computeSeed(), u, input, DeferredSums.NONE);
+    return BatchedInput.compute(session, computeSeed(), u, input, DeferredSums.NONE, () -> false);
   }
 
   /**

@@ -146,7 +146,7 @@ class DeferredSumsTest {
     return new Step(
         new ShuffleVerifier(SESSION, prefix, u, TestShuffles.PUBLIC_KEY, input, shuffle.output()),
         shuffle.proof(),
-        BatchedInput.compute(SESSION, statement.computeOutput(), u, input, deferred),
+        BatchedInput.compute(SESSION, statement.computeOutput(), u, input, deferred, () -> false),
         new ReplySums(SESSION, output, shuffle.reply(), deferred),
         shuffle.reply().computeContentHash());
   }

@@ -2,41 +2,45 @@ package org.mixvote.election.verification;
 
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
-import java.util.function.Consumer;
+import java.util.function.Supplier;
 import org.mixvote.common.Hash;
 import org.mixvote.common.VerificationException;
 import org.mixvote.crypto.elgamal.CiphertextList;
 import org.mixvote.crypto.shuffle.BatchVerifier;
-import org.mixvote.crypto.shuffle.ShuffleSession;
 import org.mixvote.crypto.shuffle.ShuffleTranscript;
 import org.mixvote.election.entry.CommitmentMessage;
 import org.mixvote.election.entry.Logged;
 import org.mixvote.election.entry.ShuffleMessage;
+import org.mixvote.election.participant.TrusteeId;
 import org.mixvote.election.state.ElectionSnapshot;
 import org.mixvote.election.state.cascade.Cascade;
 import org.mixvote.election.state.cascade.Review;
 
 /**
- * Verifies accepted commitments and shuffles together, which needs no verdict on each. The verifier
- * that created it does not verify them again. Not thread-safe.
+ * An audit's record of checked entries. It verifies accepted commitments and shuffles together,
+ * which needs no verdict on each, and all others once by themselves. Not thread-safe.
  */
-public final class BatchChecker {
-  private final ShuffleSession session;
-  private final CommitmentChecker commitments;
-  private final ShuffleChecker shuffles;
+public final class BatchChecker implements CascadeChecker {
+  private final CascadeVerifier verifier;
   private final Set<Hash> validEntryHashes;
+  private final Map<Hash, Optional<VerificationException>> commitmentDefects = new HashMap<>();
+  private final Map<Hash, Optional<VerificationException>> shuffleDefects = new HashMap<>();
 
-  BatchChecker(
-      ShuffleSession session,
-      CommitmentChecker commitments,
-      ShuffleChecker shuffles,
-      Collection<Hash> validEntryHashes) {
-    this.session = session;
-    this.commitments = commitments;
-    this.shuffles = shuffles;
+  /** The newest batched output, which is the next batch's input or the sealed list. */
+  private Map<Hash, CiphertextList> retainedList = Map.of();
+
+  /**
+   * {@code validEntryHashes} are the entries of this same log that this node has verified earlier.
+   */
+  public BatchChecker(CascadeVerifier verifier, Collection<Hash> validEntryHashes) {
+    this.verifier = verifier;
     this.validEntryHashes = new LinkedHashSet<>(validEntryHashes);
   }
 
@@ -53,11 +57,9 @@ public final class BatchChecker {
    */
   public boolean verifyNextBatch(ElectionSnapshot snapshot, int maximumTrusteeCount) {
     List<Logged<ShuffleMessage>> newShuffles =
-        selectUnverified(
-            snapshot.cascade().map(Cascade::getAcceptedShuffles).orElse(List.of()),
-            shuffles::recordValidEntry);
+        selectUnverified(snapshot.cascade().map(Cascade::getAcceptedShuffles).orElse(List.of()));
     List<Logged<CommitmentMessage>> batchCommitments =
-        selectUnverified(snapshot.commitments().values(), commitments::recordValidEntry).stream()
+        selectUnverified(snapshot.commitments().values()).stream()
             .filter(
                 entry ->
                     newShuffles.stream()
@@ -75,29 +77,66 @@ public final class BatchChecker {
         .isEmpty();
   }
 
+  @Override
+  public Optional<VerificationException> checkCommitment(
+      ElectionSnapshot snapshot, TrusteeId author) {
+    return checkOnce(
+        snapshot.findCommitment(author).orElseThrow(),
+        commitmentDefects,
+        () -> verifier.checkCommitment(snapshot, author));
+  }
+
+  @Override
+  public Optional<VerificationException> checkShuffle(ElectionSnapshot snapshot, TrusteeId author) {
+    return checkOnce(
+        snapshot.cascade().orElseThrow().findShuffle(author).orElseThrow(),
+        shuffleDefects,
+        () ->
+            checkCommitment(snapshot, author)
+                .or(() -> verifier.checkShuffleProof(snapshot, author)));
+  }
+
+  @Override
+  public CiphertextList getList(ElectionSnapshot snapshot, Hash listHash) {
+    return Objects.requireNonNullElseGet(
+        retainedList.get(listHash), () -> verifier.getList(snapshot, listHash));
+  }
+
+  private Optional<VerificationException> checkOnce(
+      Review<?> review,
+      Map<Hash, Optional<VerificationException>> defects,
+      Supplier<Optional<VerificationException>> check) {
+    Hash entryHash = review.entry().entryHash();
+    return review.isAccepted() && validEntryHashes.contains(entryHash)
+        ? Optional.empty()
+        : defects.computeIfAbsent(entryHash, _ -> check.get());
+  }
+
   /** Returns the hashes of the given entries and of the shuffles' commitments, or throws. */
   private List<Hash> verifyBatch(
       ElectionSnapshot snapshot,
       List<Logged<CommitmentMessage>> batchCommitments,
       List<Logged<ShuffleMessage>> batchShuffles) {
-    BatchVerifier batch = new BatchVerifier(session);
+    BatchVerifier batch = new BatchVerifier(verifier.getSession());
     List<Hash> entryHashes = new ArrayList<>();
     for (Logged<CommitmentMessage> entry : batchCommitments) {
       batch.addCommitment(
-          commitments.openCommitment(entry),
+          verifier.openCommitment(snapshot, entry.author()),
           AuthorContexts.computeContext(snapshot.manifest(), entry.author()));
       entryHashes.add(entry.entryHash());
     }
     for (Logged<ShuffleMessage> entry : batchShuffles) {
       Hash commitmentHash =
           snapshot.findCommitment(entry.author()).orElseThrow().entry().entryHash();
-      ShuffleTranscript transcript = shuffles.openTranscript(snapshot, entry);
+      ShuffleTranscript transcript =
+          verifier.openShuffle(
+              snapshot, entry.author(), getList(snapshot, entry.message().inputHash()));
       CiphertextList output =
           validEntryHashes.contains(commitmentHash)
               ? batch.addShuffleOfVerifiedCommitment(transcript)
               : batch.addShuffle(
                   transcript, AuthorContexts.computeContext(snapshot.manifest(), entry.author()));
-      shuffles.replaceInput(entry.message(), output);
+      retainedList = Map.of(entry.message().getOutputHash(), output);
       entryHashes.addAll(List.of(commitmentHash, entry.entryHash()));
     }
     if (!batch.checkEquations()) {
@@ -106,16 +145,11 @@ public final class BatchChecker {
     return entryHashes;
   }
 
-  /**
-   * Passes the verified accepted entries to {@code recorder}, and returns the other accepted ones.
-   */
-  private <M> List<Logged<M>> selectUnverified(
-      Collection<Review<M>> reviews, Consumer<Logged<M>> recorder) {
-    List<Logged<M>> entries =
-        reviews.stream().filter(Review::isAccepted).map(Review::entry).toList();
-    entries.stream()
-        .filter(entry -> validEntryHashes.contains(entry.entryHash()))
-        .forEach(recorder);
-    return entries.stream().filter(entry -> !validEntryHashes.contains(entry.entryHash())).toList();
+  private <M> List<Logged<M>> selectUnverified(Collection<Review<M>> reviews) {
+    return reviews.stream()
+        .filter(Review::isAccepted)
+        .map(Review::entry)
+        .filter(entry -> !validEntryHashes.contains(entry.entryHash()))
+        .toList();
   }
 }

@@ -5,11 +5,11 @@ import org.mixvote.common.MalformedDataException;
 import org.mixvote.common.VerificationException;
 
 /** Separates faults of published data, which are verdicts, from local failures, which are not. */
-final class Defects {
+public final class Defects {
   private Defects() {}
 
   /** Runs {@code verification} and returns its finding. Any other exception propagates. */
-  static Optional<VerificationException> findDefect(
+  public static Optional<VerificationException> findDefect(
       String encodingCheckName, Runnable verification) {
     try {
       verification.run();

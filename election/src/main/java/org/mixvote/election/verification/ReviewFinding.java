@@ -7,9 +7,9 @@ import org.mixvote.election.state.cascade.Review;
 import org.mixvote.election.state.cascade.ReviewStatus;
 
 /** The replicas' verdicts on an entry, beside the defect that this node found in it. */
-record ReviewFinding(Review<?> review, Optional<VerificationException> defect) {
+public record ReviewFinding(Review<?> review, Optional<VerificationException> defect) {
   /** Requires that the board's decision, if there is one, equals this node's own. */
-  void requireAgreement() {
+  public void requireAgreement() {
     if (review.status() != ReviewStatus.PENDING && review.isAccepted() == defect.isPresent()) {
       throw new VerificationException("verdict.disagreement", "the board " + describeError());
     }

@@ -13,7 +13,7 @@ import org.mixvote.election.state.ElectionSnapshot;
 import org.mixvote.math.Point;
 
 /** Selects the entries whose authors together hold the election's secret key. */
-final class Thresholds {
+public final class Thresholds {
   private Thresholds() {}
 
   /**
@@ -21,7 +21,7 @@ final class Thresholds {
    * low indexes, whose Lagrange coefficients are the shortest, and tests no more entries than it
    * needs.
    */
-  static <M> Optional<List<List<Logged<M>>>> selectEntries(
+  public static <M> Optional<List<List<Logged<M>>>> selectEntries(
       Manifest manifest, List<Logged<M>> entries, Predicate<Logged<M>> isUsable) {
     List<List<Logged<M>>> committees = new ArrayList<>();
     for (Role role : List.of(Role.MIXER, Role.REPLICA)) {

@@ -1,15 +1,17 @@
 package org.mixvote.election.verification;
 
 import java.io.IOException;
-import java.util.HashMap;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Function;
 import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 import org.mixvote.common.Hash;
 import org.mixvote.crypto.decryption.AggregateShare;
+import org.mixvote.crypto.decryption.AuthoredShare;
 import org.mixvote.crypto.decryption.ThresholdDecryption;
 import org.mixvote.crypto.dkg.ShareRecipient;
 import org.mixvote.crypto.elgamal.CiphertextList;
@@ -48,14 +50,14 @@ public final class ProvingTrustees implements BlobReader {
   private final TestElection election;
   private final ElectionDriver driver;
   private final Manifest manifest;
-  private final TranscriptVerifier verifier;
-  private final Map<BlobReference, Blob> blobs = new HashMap<>();
+  private final CascadeVerifier verifier;
+  private final Map<BlobReference, Blob> blobs = new ConcurrentHashMap<>();
 
   public ProvingTrustees(TestElection election, ElectionDriver driver) {
     this.election = election;
     this.driver = driver;
     this.manifest = election.getManifest();
-    this.verifier = new TranscriptVerifier(manifest, this, Optional.empty());
+    this.verifier = new CascadeVerifier(manifest, this);
     blobs.put(manifest.getRollReference(), election.getRoll().toBlob());
   }
 
@@ -73,7 +75,7 @@ public final class ProvingTrustees implements BlobReader {
 
   public CommitmentMessage createCommitment(TrusteeId author) {
     ProvenCommitment proven =
-        createProver(author).proveCommitment(verifier.getAuthorContext(author));
+        createProver(author).proveCommitment(AuthorContexts.computeContext(manifest, author));
     return new CommitmentMessage(
         storeRecords(proven.commitment()), storeRecords(proven.proofRecords()), proven.proof());
   }
@@ -134,7 +136,7 @@ public final class ProvingTrustees implements BlobReader {
             .map(
                 shard ->
                     new ThresholdDecryption(list.slice(shard))
-                        .createShare(verifier.getAuthorContext(author), keyShare))
+                        .createShare(AuthorContexts.computeContext(manifest, author), keyShare))
             .map(proven -> new ShareShard(storeRecords(proven.share()).reference(), proven.proof()))
             .toList();
     driver.postMessage(author, new DecryptionShareMessage(getSealedListHash(), shards));
@@ -153,14 +155,32 @@ public final class ProvingTrustees implements BlobReader {
     }
   }
 
+  /** Returns a shard's plaintexts, from the valid ones among the logged shares. */
+  public PointArray combineShares(int shardIndex) {
+    ElectionSnapshot snapshot = driver.getSnapshot();
+    DecryptionVerifier decryption = createDecryptionVerifier();
+    List<List<AuthoredShare>> committees =
+        Thresholds.selectEntries(
+                manifest,
+                snapshot.count().shares(),
+                share -> decryption.checkShare(snapshot, share.author(), shardIndex).isEmpty())
+            .orElseThrow()
+            .stream()
+            .map(
+                shares ->
+                    shares.stream()
+                        .map(share -> decryption.openShare(snapshot, share.author(), shardIndex))
+                        .toList())
+            .toList();
+    List<PointArray> segments = new ArrayList<>();
+    decryption.hashShard(shardIndex).combineShares(committees, segments::add);
+    return PointArray.concatenate(segments);
+  }
+
   /** Posts what {@code encoder} makes of a shard's plaintexts. */
   public void postPlaintexts(
       TrusteeId author, int shardIndex, Function<PointArray, RecordSource> encoder) {
-    ElectionSnapshot snapshot = driver.getSnapshot();
-    PointArray plaintexts =
-        createChecker()
-            .combineShares(snapshot, shardIndex, snapshot.count().shares())
-            .orElseThrow();
+    PointArray plaintexts = combineShares(shardIndex);
     driver.postMessage(
         author,
         new PlaintextsMessage(
@@ -176,9 +196,9 @@ public final class ProvingTrustees implements BlobReader {
     for (PlaintextClaim claim : driver.getSnapshot().count().claims()) {
       if (!claim.hasShare(author)) {
         AggregateShare share =
-            createChecker()
-                .getAggregate(claim)
-                .createShare(verifier.getAuthorContext(author), keyShare);
+            createDecryptionVerifier()
+                .computeAggregate(claim)
+                .createShare(AuthorContexts.computeContext(manifest, author), keyShare);
         driver.postMessage(
             author,
             new AggregateShareMessage(getSealedListHash(), claim.entry().entryHash(), share));
@@ -215,13 +235,13 @@ public final class ProvingTrustees implements BlobReader {
   }
 
   private ShuffleProver createProver(TrusteeId author) {
-    return new ShuffleProver(verifier.getShuffleSession(), election.getKey(author).getSeed());
+    return new ShuffleProver(verifier.getSession(), election.getKey(author).getSeed());
   }
 
   /** Skips the verification of the cascade, so that tests can decrypt a false one. */
-  private DecryptionChecker createChecker() {
+  private DecryptionVerifier createDecryptionVerifier() {
     ElectionSnapshot snapshot = driver.getSnapshot();
-    return new DecryptionChecker(snapshot, this, verifier.getList(snapshot, getSealedListHash()));
+    return new DecryptionVerifier(snapshot, this, verifier.getList(snapshot, getSealedListHash()));
   }
 
   private Scalar recoverKeyShare(TrusteeId author) {

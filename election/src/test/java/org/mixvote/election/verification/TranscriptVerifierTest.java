@@ -7,7 +7,6 @@ import static org.mixvote.election.participant.TrusteeId.ofReplica;
 
 import java.io.IOException;
 import java.io.UncheckedIOException;
-import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
@@ -17,9 +16,7 @@ import java.util.function.Consumer;
 import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.mixvote.common.MalformedDataException;
 import org.mixvote.common.VerificationException;
@@ -43,7 +40,6 @@ import org.mixvote.tlog.blob.Blob;
 import org.mixvote.tlog.blob.BlobDescriptor;
 import org.mixvote.tlog.blob.BlobReader;
 import org.mixvote.tlog.blob.BlobReference;
-import org.mixvote.tlog.blob.StoredBlob;
 
 /** Uses 4 mixers and 4 replicas, of which 3 and 2 must decrypt. */
 class TranscriptVerifierTest {
@@ -55,6 +51,7 @@ class TranscriptVerifierTest {
   private final ElectionDriver driver = new ElectionDriver(ELECTION);
   private final ProvingTrustees trustees = new ProvingTrustees(ELECTION, driver);
   private final TranscriptVerifier verifier = createVerifier(trustees);
+  private final CascadeVerifier cascadeVerifier = new CascadeVerifier(MANIFEST, trustees);
 
   @Test
   void recomputesTallyOfCurrentBallots() {
@@ -76,13 +73,13 @@ class TranscriptVerifierTest {
     trustees.certifyTally(TALLY);
     List<BlobReference> openedBlobs = new ArrayList<>();
 
-    TranscriptVerifier auditor =
-        createVerifier(
-            reference -> {
-              openedBlobs.add(reference);
-              return trustees.openBlob(reference);
-            });
-    BatchChecker batches = auditor.createBatchChecker(List.of());
+    BlobReader blobs =
+        reference -> {
+          openedBlobs.add(reference);
+          return trustees.openBlob(reference);
+        };
+    BatchChecker batches = new BatchChecker(new CascadeVerifier(MANIFEST, blobs), List.of());
+    TranscriptVerifier auditor = new TranscriptVerifier(MANIFEST, blobs, batches);
     assertThat(Stream.generate(() -> batches.verifyNextBatch(driver.getSnapshot(), 3)).limit(3))
         .containsExactly(true, true, false);
     assertThat(batches.getValidEntryHashes()).hasSize(2 * MIXER_COUNT);
@@ -112,7 +109,7 @@ class TranscriptVerifierTest {
 
     trustees.runHonestSteps(MIXER_COUNT - 1, MIXER_COUNT);
     trustees.decryptHonestly(MANIFEST.getTrustees());
-    assertThat(verifier.computeTally(driver.getSnapshot())).contains(TALLY);
+    assertThat(computeTally(driver.getSnapshot())).contains(TALLY);
     assertCheckFails("transcript.unfinished", verifier::verifyTranscript);
   }
 
@@ -129,7 +126,7 @@ class TranscriptVerifierTest {
 
     String expected = "verdict.disagreement: the board accepted the shuffle of mixer " + mixerIndex;
     assertCheckFails(expected, verifier::verifySealedList);
-    assertCheckFails(expected, verifier::computeTally);
+    assertCheckFails(expected, this::computeTally);
     assertCheckFails(expected, verifier::verifyTranscript);
   }
 
@@ -137,35 +134,10 @@ class TranscriptVerifierTest {
   void refusesRejectionOfValidShuffle() {
     castBallotsAndClose();
     trustees.acquireLease(ofMixer(0));
-    verifier.prepareShuffle(driver.getSnapshot(), ofMixer(0));
     trustees.decideShuffle(trustees.createShuffle(UnaryOperator.identity()), false);
 
     assertCheckFails(
         "verdict.disagreement: the board rejected the shuffle", verifier::verifyVerdicts);
-  }
-
-  @ParameterizedTest
-  @CsvSource({"true, true", "true, false", "false, true", "false, false"})
-  void verdictDependsOnTheLoggedOutputAndNotTheAnnouncedOne(
-      boolean announcesValid, boolean logsValid) {
-    castBallotsAndClose();
-    trustees.acquireLease(ofMixer(0));
-    ShuffleMessage valid = trustees.createShuffle(UnaryOperator.identity());
-    ShuffleMessage invalid = trustees.createShuffle(ProvingTrustees::dropFirstBallot);
-    BlobReference announced = (announcesValid ? valid : invalid).output().reference();
-    AnnouncedShuffle early = verifier.openAnnouncedShuffle(driver::getSnapshot, driver.getLease());
-    early.batchInput(announced.id());
-    early.sumReply(announced, valid.reply().reference());
-    // The valid proof would pass if it were checked against the announced output.
-    StoredBlob logged = (logsValid ? valid : invalid).output();
-    driver.postMessage(
-        ofMixer(0), new ShuffleMessage(1, valid.inputHash(), logged, valid.reply(), valid.proof()));
-
-    assertThat(
-            verifier
-                .checkShuffle(driver.getSnapshot(), ofMixer(0))
-                .map(VerificationException::getCheckName))
-        .isEqualTo(logsValid ? Optional.empty() : Optional.of("ccpos.opening"));
   }
 
   @Test
@@ -174,10 +146,10 @@ class TranscriptVerifierTest {
     trustees.decideCommitment(ofMixer(1), original, true);
     trustees.decideCommitment(ofMixer(0), original, true);
 
-    assertThat(verifier.checkCommitment(driver.getSnapshot(), ofMixer(1)))
+    assertThat(cascadeVerifier.checkCommitment(driver.getSnapshot(), ofMixer(1)))
         .map(VerificationException::getCheckName)
         .contains("commitment.authorship");
-    assertThat(verifier.checkCommitment(driver.getSnapshot(), ofMixer(0))).isEmpty();
+    assertThat(cascadeVerifier.checkCommitment(driver.getSnapshot(), ofMixer(0))).isEmpty();
     assertCheckFails(
         "verdict.disagreement: the board accepted the commitment", verifier::verifyVerdicts);
   }
@@ -186,10 +158,9 @@ class TranscriptVerifierTest {
   void blamesAuthorOfMalformedKeepList() {
     castBallotsAndClose();
     trustees.acquireLease(ofMixer(0), RecordSource.wrap(1, new byte[2]));
-    verifier.prepareShuffle(driver.getSnapshot(), ofMixer(0));
     trustees.decideShuffle(trustees.createShuffle(UnaryOperator.identity()), false);
 
-    assertThat(verifier.checkShuffle(driver.getSnapshot(), ofMixer(0)).orElseThrow())
+    assertThat(cascadeVerifier.checkShuffle(driver.getSnapshot(), ofMixer(0)).orElseThrow())
         .hasMessage("shuffle.encoding: keep list sets 0 flags, expected 11");
   }
 
@@ -214,9 +185,9 @@ class TranscriptVerifierTest {
     trustees.postAccusation(ofReplica(2), ofReplica(3), 2);
     trustees.postAccusation(ofReplica(3), ofMixer(2), 3);
     trustees.postAggregateShares(ofMixer(1), ofMixer(3));
-    assertThat(verifier.computeTally(driver.getSnapshot())).isEmpty();
+    assertThat(computeTally(driver.getSnapshot())).isEmpty();
     trustees.postAggregateShares(ofMixer(3), ofMixer(3));
-    assertThat(verifier.computeTally(driver.getSnapshot())).contains(TALLY);
+    assertThat(computeTally(driver.getSnapshot())).contains(TALLY);
     driver.postMessage(
         ofReplica(3), new ResultMessage(trustees.getSealedListHash(), createTally(3, 7, 1)));
     trustees.certifyTally(TALLY);
@@ -281,11 +252,10 @@ class TranscriptVerifierTest {
           return RecordSource.wrap(Point.BYTE_COUNT, records);
         });
     MANIFEST.getTrustees().forEach(author -> trustees.postAggregateShares(author, author));
-    DecryptionChecker checker = verifier.getDecryptionChecker(driver.getSnapshot());
-    assertThat(checker.needsPlaintexts(driver.getSnapshot(), 1)).isTrue();
+
     trustees.postAllPlaintexts();
-    assertThat(checker.needsPlaintexts(driver.getSnapshot(), 1)).isFalse();
-    assertThat(checker.computeTally(driver.getSnapshot())).isEmpty();
+
+    assertThat(computeTally(driver.getSnapshot())).isEmpty();
     MANIFEST.getTrustees().forEach(author -> trustees.postAggregateShares(author, author));
     trustees.certifyTally(TALLY);
 
@@ -311,26 +281,6 @@ class TranscriptVerifierTest {
           .hasMessageContaining("damaged chunk");
     }
     assertThat(retryingVerifier.verifyTranscript(snapshot).misconduct()).isEmpty();
-  }
-
-  @Test
-  void reusesOnlyVerifiedCommitmentsAfterRestart(@TempDir Path cacheDirectory) {
-    CommitmentMessage original = trustees.createCommitment(ofMixer(0));
-    trustees.decideCommitment(ofMixer(0), original, true);
-    trustees.decideCommitment(ofMixer(1), original, false);
-    ElectionSnapshot snapshot = driver.getSnapshot();
-    new TranscriptVerifier(MANIFEST, trustees, Optional.of(cacheDirectory))
-        .verifyVerdicts(snapshot);
-
-    BlobReader unavailableBoard =
-        _ -> {
-          throw new IOException("unavailable");
-        };
-    TranscriptVerifier restarted =
-        new TranscriptVerifier(MANIFEST, unavailableBoard, Optional.of(cacheDirectory));
-    assertThat(restarted.checkCommitment(snapshot, ofMixer(0))).isEmpty();
-    assertThatThrownBy(() -> restarted.checkCommitment(snapshot, ofMixer(1)))
-        .isInstanceOf(UncheckedIOException.class);
   }
 
   @Test
@@ -369,6 +319,12 @@ class TranscriptVerifierTest {
     driver.closePolls();
   }
 
+  private Optional<Tally> computeTally(ElectionSnapshot snapshot) {
+    return new DecryptionVerifier(snapshot, trustees, verifier.verifySealedList(snapshot))
+        .checkEntries(snapshot)
+        .tally();
+  }
+
   private void runCascade() {
     castBallotsAndClose();
     trustees.runHonestSteps(0, MIXER_COUNT);
@@ -381,7 +337,7 @@ class TranscriptVerifierTest {
   }
 
   private static TranscriptVerifier createVerifier(BlobReader blobs) {
-    return new TranscriptVerifier(MANIFEST, blobs, Optional.empty());
+    return new TranscriptVerifier(MANIFEST, blobs);
   }
 
   private static Tally createTally(long yesCount, long noCount, long blankCount) {

@@ -58,7 +58,7 @@ public final class WorkerPool {
   }
 
   /** Calls {@code action} with the jobs that it starts marked as background jobs. */
-  public static <T> T callInBackground(Supplier<T> action) {
+  public static <T> T callAtLowPriority(Supplier<T> action) {
     boolean wasBackground = IS_BACKGROUND.get();
     IS_BACKGROUND.set(true);
     try {

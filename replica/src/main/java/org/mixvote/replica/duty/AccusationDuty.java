@@ -11,11 +11,11 @@ import org.mixvote.election.entry.DecryptionShareMessage;
 import org.mixvote.election.entry.Logged;
 import org.mixvote.election.participant.TrusteeId;
 import org.mixvote.election.state.ElectionSnapshot;
-import org.mixvote.election.verification.DecryptionChecker;
 import org.mixvote.math.Parallelism;
 import org.mixvote.tlog.blob.StoredBlob;
 import org.mixvote.trustee.duty.Duty;
 import org.mixvote.trustee.duty.DutyContext;
+import org.mixvote.trustee.pipeline.DecryptionChecker;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -69,7 +69,7 @@ final class AccusationDuty implements Duty {
             .computeCombinationTimeoutMs(snapshot.turnout().voterCount());
     return snapshot.getOutcome().isPresent()
         || snapshot.clock().timeMs() - share.timeMs() >= timeoutMs
-        || context.verifier().getDecryptionChecker(snapshot).hasFailedCombination(shardIndex);
+        || context.pipeline().getDecryptionChecker(snapshot).hasFailedCombination(shardIndex);
   }
 
   /**
@@ -78,10 +78,10 @@ final class AccusationDuty implements Duty {
   private boolean accuseIfInvalid(
       ElectionSnapshot snapshot, Logged<DecryptionShareMessage> share, int shardIndex)
       throws IOException, InterruptedException {
-    DecryptionChecker checker = context.verifier().getDecryptionChecker(snapshot);
+    DecryptionChecker checker = context.pipeline().getDecryptionChecker(snapshot);
     TrusteeId author = share.author();
     Optional<VerificationException> defect =
-        Parallelism.callInBackground(() -> checker.checkShare(snapshot, author, shardIndex));
+        Parallelism.callAtLowPriority(() -> checker.checkShare(snapshot, author, shardIndex));
     if (defect.isEmpty() || checker.hasValidAccusation(context.getNewestSnapshot(), author)) {
       return false;
     }

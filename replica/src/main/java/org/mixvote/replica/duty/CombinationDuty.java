@@ -37,7 +37,7 @@ final class CombinationDuty implements Duty {
       ElectionSnapshot current = context.getNewestSnapshot();
       if (current.getPhase() == Phase.DECRYPTION
           && context
-              .verifier()
+              .pipeline()
               .getDecryptionChecker(current)
               .needsPlaintexts(current, shardIndex)) {
         publishPlaintexts(current, shardIndex);
@@ -52,7 +52,7 @@ final class CombinationDuty implements Duty {
       StepTimer timer = context.startStep("combine", context.self());
       Optional<PointArray> plaintexts =
           context
-              .verifier()
+              .pipeline()
               .getDecryptionChecker(snapshot)
               .combineShares(snapshot, shardIndex, receivedShares.listShares(snapshot, shardIndex));
       if (plaintexts.isEmpty()) {

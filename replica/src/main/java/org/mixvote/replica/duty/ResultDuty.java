@@ -6,10 +6,10 @@ import org.mixvote.election.entry.ResultMessage;
 import org.mixvote.election.result.Tally;
 import org.mixvote.election.state.ElectionSnapshot;
 import org.mixvote.election.state.Phase;
-import org.mixvote.election.verification.DecryptionChecker;
 import org.mixvote.trustee.duty.Duty;
 import org.mixvote.trustee.duty.DutyContext;
 import org.mixvote.trustee.duty.StepTimer;
+import org.mixvote.trustee.pipeline.DecryptionChecker;
 
 /** Posts the tally once every shard has proven plaintexts. */
 final class ResultDuty implements Duty {
@@ -24,7 +24,7 @@ final class ResultDuty implements Duty {
     if (snapshot.getPhase() != Phase.DECRYPTION) {
       return;
     }
-    DecryptionChecker checker = context.verifier().getDecryptionChecker(snapshot);
+    DecryptionChecker checker = context.pipeline().getDecryptionChecker(snapshot);
     StepTimer timer = context.startStep("tally", context.self());
     Optional<Tally> tally = checker.computeTally(snapshot);
     if (tally.isPresent() && !snapshot.count().hasResult(context.self())) {

@@ -2,6 +2,7 @@ package org.mixvote.replica.duty;
 
 import java.util.Collection;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
@@ -15,6 +16,7 @@ import org.mixvote.election.state.cascade.Review;
 import org.mixvote.trustee.duty.Duty;
 import org.mixvote.trustee.duty.DutyContext;
 import org.mixvote.trustee.duty.StepTimer;
+import org.mixvote.trustee.pipeline.StepStatus;
 
 /**
  * Posts this replica's verdicts on one kind of proof. Only a defect that the verifier returns
@@ -34,31 +36,29 @@ final class VerdictDuty implements Duty {
   public void handleSnapshot(ElectionSnapshot snapshot) throws InterruptedException {
     for (Review<?> review : getReviews(snapshot)) {
       if (review.awaitsVerdict(context.self())) {
-        context
-            .publisher()
-            .publishMessage(
-                verdicts.computeIfAbsent(
-                    review.getAuthor(), _ -> computeVerdict(snapshot, review)));
+        publishVerdict(snapshot, review);
       }
     }
+  }
+
+  private void publishVerdict(ElectionSnapshot snapshot, Review<?> review)
+      throws InterruptedException {
+    TrusteeId author = review.getAuthor();
+    // A shuffle is deferred only after faster replicas have accepted it, so it needs no verdict.
+    if (subject == VerdictSubject.SHUFFLE
+        && context.pipeline().verifyOrDeferShuffles(snapshot, author) == StepStatus.DEFERRED) {
+      return;
+    }
+    context
+        .publisher()
+        .publishMessage(verdicts.computeIfAbsent(author, _ -> computeVerdict(snapshot, review)));
   }
 
   private Collection<? extends Review<?>> getReviews(ElectionSnapshot snapshot) {
     return switch (subject) {
       case COMMITMENT -> snapshot.commitments().values();
-      case SHUFFLE ->
-          snapshot
-              .cascade()
-              .flatMap(Cascade::getPendingShuffle)
-              .filter(this::checkUnlessAccepted)
-              .stream()
-              .toList();
+      case SHUFFLE -> snapshot.cascade().map(Cascade::getShuffles).orElse(List.of());
     };
-  }
-
-  /** Returns false if faster replicas accept the shuffle first, and its last sums are deferred. */
-  private boolean checkUnlessAccepted(Review<?> shuffle) {
-    return context.verifier().followCascade(context::getNewestSnapshot, shuffle.getAuthor());
   }
 
   private VerdictMessage computeVerdict(ElectionSnapshot snapshot, Review<?> review) {
@@ -68,8 +68,9 @@ final class VerdictDuty implements Duty {
     Optional<VerificationException> defect =
         switch (subject) {
           case COMMITMENT ->
-              context.callBelowCasting(() -> context.verifier().checkCommitment(snapshot, author));
-          case SHUFFLE -> context.verifier().checkShuffle(snapshot, author);
+              context.callAtLowPriorityUntilClose(
+                  () -> context.pipeline().checkCommitment(snapshot, author));
+          case SHUFFLE -> context.pipeline().checkShuffle(snapshot, author);
         };
     timer.endStep("verify");
     return review.createVerdict(defect.map(VerificationException::getCheckName));

@@ -8,7 +8,6 @@ import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.BooleanSupplier;
@@ -167,7 +166,7 @@ abstract class TrusteeFixture {
   TranscriptReport awaitCorrectResult() throws InterruptedException {
     waitUntil(() -> board.getSnapshot().getOutcome().isPresent());
     TranscriptReport report =
-        new TranscriptVerifier(election.getManifest(), board::openBlob, Optional.empty())
+        new TranscriptVerifier(election.getManifest(), board::openBlob)
             .verifyTranscript(board.getSnapshot());
     assertThat(report.tally())
         .contains(new Tally(BALLOT_COUNT, 0, List.of(new QuestionTally(List.of(4L, 3L), 4))));

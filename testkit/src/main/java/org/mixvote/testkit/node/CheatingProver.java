@@ -22,8 +22,8 @@ import org.mixvote.election.state.ElectionSnapshot;
 import org.mixvote.election.state.cascade.Cascade;
 import org.mixvote.election.state.cascade.Review;
 import org.mixvote.election.state.cascade.ReviewStatus;
+import org.mixvote.election.verification.AuthorContexts;
 import org.mixvote.election.verification.BlobRecords;
-import org.mixvote.election.verification.TranscriptVerifier;
 import org.mixvote.math.Point;
 import org.mixvote.math.Scalar;
 import org.mixvote.testkit.fault.Fault;
@@ -99,9 +99,7 @@ final class CheatingProver extends ForwardingProver {
     if (fault.isEmpty()) {
       return delegate.createDecryptionShare(deals, list, shard);
     }
-    Hash authorContext =
-        new TranscriptVerifier(context.getManifest(), blobs, Optional.empty())
-            .getAuthorContext(context.getSelf());
+    Hash authorContext = AuthorContexts.computeContext(context.getManifest(), context.getSelf());
     ProvenShare share =
         new ThresholdDecryption(list.slice(shard)).createShare(authorContext, deriveSecret());
     faultsByBlobId.put(computeBlobId(share.share()), List.of(fault.get()));

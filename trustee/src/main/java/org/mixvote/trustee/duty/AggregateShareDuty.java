@@ -55,7 +55,7 @@ public final class AggregateShareDuty implements Duty {
 
   private Optional<AggregateShare> computeShare(ElectionSnapshot snapshot, PlaintextClaim claim) {
     AggregateDecryption aggregate =
-        context.verifier().getDecryptionChecker(snapshot).getAggregate(claim);
+        context.pipeline().getDecryptionChecker(snapshot).getAggregate(claim);
     return context
         .prover()
         .createAggregateShare(snapshot.getCeremony(context.self().role()).getDeals(), aggregate);

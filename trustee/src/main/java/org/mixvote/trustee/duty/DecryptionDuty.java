@@ -16,7 +16,7 @@ import org.mixvote.election.manifest.Manifest;
 import org.mixvote.election.state.ElectionSnapshot;
 import org.mixvote.election.state.Phase;
 import org.mixvote.election.state.time.BoardClock;
-import org.mixvote.election.verification.DecryptionChecker;
+import org.mixvote.trustee.pipeline.DecryptionChecker;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -114,7 +114,7 @@ public final class DecryptionDuty implements Duty {
     }
     long timeoutMs =
         manifest.getTimeouts().computeCombinationTimeoutMs(snapshot.turnout().voterCount());
-    DecryptionChecker checker = context.verifier().getDecryptionChecker(snapshot);
+    DecryptionChecker checker = context.pipeline().getDecryptionChecker(snapshot);
     for (Map.Entry<Integer, ShardDelivery> shard : deliveries.entrySet()) {
       shard
           .getValue()

@@ -7,12 +7,12 @@ import org.mixvote.crypto.records.RecordSource;
 import org.mixvote.election.participant.TrusteeId;
 import org.mixvote.election.state.ElectionSnapshot;
 import org.mixvote.election.state.cascade.Lease;
-import org.mixvote.election.verification.AnnouncedShuffle;
-import org.mixvote.election.verification.TranscriptVerifier;
 import org.mixvote.math.Parallelism;
 import org.mixvote.tlog.blob.StoredBlob;
 import org.mixvote.trustee.board.ViewFeed;
 import org.mixvote.trustee.checkpoint.CheckpointGuard;
+import org.mixvote.trustee.pipeline.AnnouncedShuffle;
+import org.mixvote.trustee.pipeline.CascadePipeline;
 import org.mixvote.trustee.prover.TrusteeProver;
 import org.mixvote.trustee.storage.TrusteeDirectory;
 
@@ -22,7 +22,7 @@ public record DutyContext(
     ViewFeed views,
     Publisher publisher,
     TrusteeProver prover,
-    TranscriptVerifier verifier,
+    CascadePipeline pipeline,
     TrusteeDirectory directory,
     CheckpointGuard guard) {
 
@@ -32,7 +32,7 @@ public record DutyContext(
   }
 
   AnnouncedShuffle openAnnouncedShuffle(Lease lease) {
-    return verifier.openAnnouncedShuffle(this::getNewestSnapshot, lease);
+    return pipeline.openAnnouncedShuffle(getNewestSnapshot(), lease);
   }
 
   /** Starts timing a step that concerns an entry of {@code subject}. */
@@ -41,10 +41,10 @@ public record DutyContext(
   }
 
   /** Runs {@code work}; until polls close, it yields the worker threads to ballot verification. */
-  public <T> T callBelowCasting(Supplier<T> work) {
+  public <T> T callAtLowPriorityUntilClose(Supplier<T> work) {
     return getNewestSnapshot().schedule().hasClosed()
         ? work.get()
-        : Parallelism.callInBackground(work);
+        : Parallelism.callAtLowPriority(work);
   }
 
   /** Stores {@code records} at a quorum of replicas, and waits for their acknowledgements. */
@@ -56,7 +56,7 @@ public record DutyContext(
 
   /** Verifies the sealed list and durably makes it the only one that this trustee decrypts. */
   CiphertextList bindSealedList(ElectionSnapshot snapshot) throws IOException {
-    CiphertextList sealedList = verifier.verifySealedList(snapshot);
+    CiphertextList sealedList = pipeline.verifySealedList(snapshot);
     guard.persistCheckpoint();
     directory.bindDecryptedList(snapshot.getSealedListHash().orElseThrow());
     return sealedList;

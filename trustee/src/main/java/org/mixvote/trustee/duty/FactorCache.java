@@ -38,7 +38,8 @@ public final class FactorCache {
     discardFactors();
     StepTimer timer = context.startStep("precompute_factors", context.self());
     ShuffleFactors factors =
-        context.callBelowCasting(() -> context.prover().precomputeFactors(electionKey, generation));
+        context.callAtLowPriorityUntilClose(
+            () -> context.prover().precomputeFactors(electionKey, generation));
     cachedFactors = factors;
     timer.endStep("compute");
     return factors;

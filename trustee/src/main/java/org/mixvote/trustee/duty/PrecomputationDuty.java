@@ -59,7 +59,8 @@ public final class PrecomputationDuty implements Duty {
 
   private CommitmentMessage uploadCommitment() throws IOException, InterruptedException {
     StepTimer timer = context.startStep("commit", context.self());
-    ProvenCommitment proven = context.callBelowCasting(context.prover()::proveCommitment);
+    ProvenCommitment proven =
+        context.callAtLowPriorityUntilClose(context.prover()::proveCommitment);
     timer.endPhase("prove");
     try (Upload commitment = new Upload(context, proven.commitment());
         Upload proofRecords = new Upload(context, proven.proofRecords())) {

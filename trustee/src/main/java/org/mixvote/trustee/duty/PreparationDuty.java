@@ -42,7 +42,7 @@ public final class PreparationDuty implements Duty {
     StepTimer timer = context.startStep("load_input", context.self());
     Hash inputHash = cascade.getInput().getHash();
     timer.endPhase("hash");
-    context.verifier().getList(snapshot, inputHash);
+    context.pipeline().getList(snapshot, inputHash);
     isInputLoaded = true;
     timer.endStep("decode");
   }
@@ -50,7 +50,7 @@ public final class PreparationDuty implements Duty {
   private void prepareVerification(ElectionSnapshot snapshot, TrusteeId holder) {
     StepTimer timer = context.startStep("prepare_verification", holder);
     // The pending verdict has priority.
-    Parallelism.runInBackground(() -> context.verifier().prepareShuffle(snapshot, holder));
+    Parallelism.runAtLowPriority(() -> context.pipeline().prepareShuffle(snapshot, holder));
     preparedHolders.add(holder);
     timer.endStep("shrink_commitment");
   }

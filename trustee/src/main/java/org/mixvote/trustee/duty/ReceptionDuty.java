@@ -13,13 +13,12 @@ import org.mixvote.trustee.board.TrusteeBoard;
 public final class ReceptionDuty implements Duty {
   private final DutyContext context;
   private final TrusteeBoard board;
-  private final VerificationDuty verification;
+
   private @Nullable Lease awaitedLease;
 
-  public ReceptionDuty(DutyContext context, TrusteeBoard board, VerificationDuty verification) {
+  public ReceptionDuty(DutyContext context, TrusteeBoard board) {
     this.context = context;
     this.board = board;
-    this.verification = verification;
   }
 
   @Override
@@ -30,16 +29,12 @@ public final class ReceptionDuty implements Duty {
             .cascade()
             .flatMap(Cascade::getLease)
             .filter(live -> !live.holder().equals(context.self()));
-    if (lease.isPresent() && !lease.get().equals(awaitedLease) && !isFarBehind(snapshot)) {
+    if (lease.isPresent()
+        && !lease.get().equals(awaitedLease)
+        && context.pipeline().hasDecodingCapacity(snapshot)) {
       awaitedLease = lease.get();
       receiveOutput(lease.get());
     }
-  }
-
-  /** A list that is decoded too early displaces those that are being verified. */
-  private boolean isFarBehind(ElectionSnapshot snapshot) {
-    return snapshot.cascade().orElseThrow().getShuffles().size()
-        > verification.getVerifiedShuffleCount() + 1;
   }
 
   private void receiveOutput(Lease lease) throws IOException {

@@ -6,6 +6,7 @@ import java.util.OptionalInt;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Future;
 import java.util.concurrent.FutureTask;
+import java.util.function.Function;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.mixvote.common.Hash;
@@ -23,6 +24,7 @@ import org.mixvote.election.state.cascade.Lease;
 import org.mixvote.election.verification.BlobRecords;
 import org.mixvote.math.Parallelism;
 import org.mixvote.tlog.blob.Blob;
+import org.mixvote.tlog.blob.BlobReference;
 import org.mixvote.tlog.blob.StoredBlob;
 import org.mixvote.trustee.board.TrusteeBoard;
 import org.mixvote.trustee.prover.ShuffleDraft;
@@ -79,9 +81,11 @@ public final class ShuffleDuty implements Duty {
       cascade
           .getPendingShuffle()
           .ifPresent(
-              pending -> computeAhead(snapshot, cascade, pending.getMessage().getOutputHash()));
+              pending ->
+                  computeAhead(
+                      snapshot, pending.getMessage().getOutputHash(), this::loadLoggedList));
       if (cascade.getLease().isPresent()) {
-        computeFromAnnouncement(snapshot, cascade, cascade.getLease().get());
+        computeFromAnnouncement(snapshot, cascade.getLease().get());
       }
     }
   }
@@ -105,27 +109,27 @@ public final class ShuffleDuty implements Duty {
   }
 
   /** Starts on the preceding holder's output before its proof exists, once for a lease. */
-  private void computeFromAnnouncement(ElectionSnapshot snapshot, Cascade cascade, Lease lease)
-      throws IOException {
+  private void computeFromAnnouncement(ElectionSnapshot snapshot, Lease lease) throws IOException {
     if (lease.equals(awaitedLease)) {
       return;
     }
     awaitedLease = lease;
-    board
-        .getAnnouncements(lease)
-        .awaitOutput()
-        .filter(context.openAnnouncedShuffle(lease)::decodeOutput)
-        .ifPresent(output -> computeAhead(snapshot, cascade, output.id()));
+    Optional<BlobReference> output = board.getAnnouncements(lease).awaitOutput();
+    output
+        .flatMap(context.openAnnouncedShuffle(lease)::decodeOutput)
+        .ifPresent(list -> computeAhead(snapshot, output.orElseThrow().id(), _ -> list));
   }
 
   /** Shuffles an output that is not accepted yet. The result is sent only under a lease of it. */
-  private void computeAhead(ElectionSnapshot snapshot, Cascade cascade, Hash inputHash) {
+  private void computeAhead(
+      ElectionSnapshot snapshot, Hash inputHash, Function<Hash, CiphertextList> inputLoader) {
     if (inputHash.equals(speculatedInputHash)) {
       return;
     }
     speculatedInputHash = inputHash;
     try {
-      computeShuffle(snapshot, inputHash, cascade.getGeneration(context.self(), inputHash));
+      int generation = snapshot.cascade().orElseThrow().getGeneration(context.self(), inputHash);
+      computeShuffle(snapshot, inputHash, generation, inputLoader);
     } catch (MalformedDataException | VerificationException exception) {
       LOGGER.info("pending list {} cannot be decoded: {}", inputHash, exception.getMessage());
     }
@@ -138,7 +142,8 @@ public final class ShuffleDuty implements Duty {
     context.guard().persistCheckpoint();
     context.directory().bindGeneration(lease.generation(), lease.inputHash());
     timer.endPhase("bind");
-    ComputedShuffle shuffle = computeShuffle(snapshot, lease.inputHash(), lease.generation());
+    ComputedShuffle shuffle =
+        computeShuffle(snapshot, lease.inputHash(), lease.generation(), this::loadLoggedList);
     timer.endPhase("compute_output");
     try (Upload output = new Upload(context, shuffle.output())) {
       context.publisher().announceSeed(shuffle.seed().get());
@@ -160,7 +165,10 @@ public final class ShuffleDuty implements Duty {
   }
 
   private ComputedShuffle computeShuffle(
-      ElectionSnapshot snapshot, Hash inputHash, int generation) {
+      ElectionSnapshot snapshot,
+      Hash inputHash,
+      int generation,
+      Function<Hash, CiphertextList> inputLoader) {
     if (computedShuffle != null
         && computedShuffle.inputHash().equals(inputHash)
         && computedShuffle.generation() == generation) {
@@ -171,7 +179,7 @@ public final class ShuffleDuty implements Duty {
     ShuffleFactors factors =
         factorCache.prepareFactors(snapshot.getElectionKey().orElseThrow(), generation);
     timer.endPhase("prepare_factors");
-    CiphertextList input = context.verifier().getList(snapshot, inputHash);
+    CiphertextList input = inputLoader.apply(inputHash);
     timer.endPhase("load_input");
     ShuffleDraft draft = context.prover().shuffleList(factors, input);
     timer.endPhase("reencrypt");
@@ -192,6 +200,10 @@ public final class ShuffleDuty implements Duty {
       computedShuffle.proof().cancel(true);
       computedShuffle = null;
     }
+  }
+
+  private CiphertextList loadLoggedList(Hash listHash) {
+    return context.pipeline().getList(context.getNewestSnapshot(), listHash);
   }
 
   private ProvenShuffle awaitProof(ComputedShuffle shuffle) throws InterruptedException {

@@ -15,10 +15,12 @@ import org.mixvote.election.state.cascade.Cascade;
 import org.mixvote.election.state.cascade.Lease;
 import org.mixvote.election.state.cascade.Review;
 import org.mixvote.election.state.cascade.ReviewStatus;
-import org.mixvote.election.verification.AnnouncedShuffle;
+import org.mixvote.election.verification.ReviewFinding;
 import org.mixvote.math.Parallelism;
 import org.mixvote.tlog.blob.BlobReference;
 import org.mixvote.trustee.board.TrusteeBoard;
+import org.mixvote.trustee.pipeline.AnnouncedShuffle;
+import org.mixvote.trustee.pipeline.StepStatus;
 import org.mixvote.trustee.relay.Announcements;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -33,7 +35,7 @@ public final class VerificationDuty implements Duty {
   private final DutyContext context;
   private final TrusteeBoard board;
   private final Set<TrusteeId> verifiedCommitments = ConcurrentHashMap.newKeySet();
-  private final Set<TrusteeId> verifiedShuffles = ConcurrentHashMap.newKeySet();
+  private final Set<TrusteeId> processedShuffles = ConcurrentHashMap.newKeySet();
   private @Nullable Lease awaitedLease;
 
   public VerificationDuty(DutyContext context, TrusteeBoard board) {
@@ -52,7 +54,7 @@ public final class VerificationDuty implements Duty {
       }
       current = context.getNewestSnapshot();
     }
-    context.verifier().verifyUndeferredVerdicts(current);
+    context.pipeline().verifyCheckedShuffles(current);
     Optional<Lease> lease = current.cascade().flatMap(Cascade::getLease);
     if (lease.isPresent() && !lease.get().equals(awaitedLease)) {
       awaitedLease = lease.get();
@@ -65,8 +67,8 @@ public final class VerificationDuty implements Duty {
   }
 
   /** Includes the shuffles whose last sums are deferred to the next one. */
-  public int getVerifiedShuffleCount() {
-    return verifiedShuffles.size();
+  public int getProcessedShuffleCount() {
+    return processedShuffles.size();
   }
 
   private boolean verifyNextShuffle(ElectionSnapshot snapshot) {
@@ -75,12 +77,20 @@ public final class VerificationDuty implements Duty {
         snapshot.cascade().stream()
             .flatMap(cascade -> cascade.getShuffles().stream())
             .filter(review -> review.status() != ReviewStatus.PENDING || !isNextMixer()),
-        verifiedShuffles,
-        author ->
-            callBelowOwnShuffle(
-                    () -> context.verifier().followCascade(context::getNewestSnapshot, author))
-                ? context.verifier().checkShuffle(snapshot, author)
-                : Optional.empty());
+        processedShuffles,
+        author -> checkOrDeferShuffle(snapshot, author));
+  }
+
+  /** The cascade waits for a mixer's shuffle but not for its verification, unlike a replica's. */
+  private Optional<VerificationException> checkOrDeferShuffle(
+      ElectionSnapshot snapshot, TrusteeId author) {
+    Supplier<StepStatus> verification =
+        () -> context.pipeline().verifyOrDeferShuffles(snapshot, author);
+    StepStatus status =
+        isNextMixer() ? Parallelism.callAtLowPriority(verification) : verification.get();
+    return status == StepStatus.CHECKED
+        ? context.pipeline().checkShuffle(snapshot, author)
+        : Optional.empty();
   }
 
   /** Leaves pending commitments to the replicas' verdicts, which get the bandwidth first. */
@@ -90,19 +100,28 @@ public final class VerificationDuty implements Duty {
         snapshot.commitments().values().stream()
             .filter(review -> review.status() != ReviewStatus.PENDING),
         verifiedCommitments,
-        author ->
-            context.callBelowCasting(() -> context.verifier().checkCommitment(snapshot, author)));
+        author -> verifyCommitmentDecision(snapshot, author));
+  }
+
+  /** Returns the defect of a decided commitment, or throws if the decision contradicts it. */
+  private Optional<VerificationException> verifyCommitmentDecision(
+      ElectionSnapshot snapshot, TrusteeId author) {
+    Optional<VerificationException> defect =
+        context.callAtLowPriorityUntilClose(
+            () -> context.pipeline().checkCommitment(snapshot, author));
+    new ReviewFinding(snapshot.findCommitment(author).orElseThrow(), defect).requireAgreement();
+    return defect;
   }
 
   private boolean verifyNext(
       String step,
       Stream<? extends Review<?>> reviews,
-      Set<TrusteeId> verifiedAuthors,
+      Set<TrusteeId> processedAuthors,
       Function<TrusteeId, Optional<VerificationException>> check) {
     Optional<TrusteeId> next =
         reviews
             .map(Review::getAuthor)
-            .filter(author -> !verifiedAuthors.contains(author))
+            .filter(author -> !processedAuthors.contains(author))
             .findFirst();
     next.ifPresent(
         author -> {
@@ -111,8 +130,9 @@ public final class VerificationDuty implements Duty {
               .apply(author)
               .ifPresent(
                   defect ->
-                      LOGGER.warn("{} published a false proof: {}", author, defect.getMessage()));
-          verifiedAuthors.add(author);
+                      LOGGER.warn(
+                          "{} published an invalid proof: {}", author, defect.getMessage()));
+          processedAuthors.add(author);
           timer.endStep("verify");
         });
     return next.isPresent();
@@ -126,19 +146,19 @@ public final class VerificationDuty implements Duty {
       // The holder's proof comes first.
       announcements.awaitReply();
     }
-    // These sums fill the time in which the decoding waits for the wire.
+    // Decoding the output has priority; these sums use the workers while it waits for chunks.
     announcements
         .awaitSeed()
         .ifPresent(
             seed ->
-                Parallelism.runInBackground(
-                    () -> runStep("batch_input", lease, () -> shuffle.batchInput(seed))));
+                Parallelism.runAtLowPriority(
+                    () -> runStep("batch_input", lease, () -> shuffle.sumInput(seed))));
     Optional<BlobReference> output = announcements.awaitOutput();
     Optional<BlobReference> reply = announcements.awaitReply();
     if (output.isPresent()
         && reply.isPresent()
         && !isNextMixer()
-        && shuffle.decodeOutput(output.get())) {
+        && shuffle.decodeOutput(output.get()).isPresent()) {
       runStep("sum_reply", lease, () -> shuffle.sumReply(output.get(), reply.get()));
     }
   }
@@ -149,12 +169,7 @@ public final class VerificationDuty implements Duty {
     timer.endStep("multiply");
   }
 
-  /** The cascade waits for a mixer's shuffle but not for its verification, unlike a replica's. */
-  private <T> T callBelowOwnShuffle(Supplier<T> work) {
-    return isNextMixer() ? Parallelism.callInBackground(work) : work.get();
-  }
-
-  /** Such a mixer defers the sums over the current reply, and proves its own shuffle instead. */
+  /** The next mixer defers the sums over the current reply, and proves its own shuffle instead. */
   private boolean isNextMixer() {
     Cascade cascade = context.getNewestSnapshot().cascade().orElseThrow();
     return context.self().isMixer()

@@ -20,10 +20,11 @@ import org.mixvote.crypto.shuffle.PendingShuffle;
 import org.mixvote.crypto.shuffle.ProvenCommitment;
 import org.mixvote.crypto.shuffle.ShuffleFactors;
 import org.mixvote.crypto.shuffle.ShuffleProver;
+import org.mixvote.crypto.shuffle.ShuffleSession;
 import org.mixvote.election.manifest.Manifest;
 import org.mixvote.election.participant.KeyFile;
 import org.mixvote.election.participant.TrusteeId;
-import org.mixvote.election.verification.TranscriptVerifier;
+import org.mixvote.election.verification.AuthorContexts;
 import org.mixvote.math.Point;
 import org.mixvote.math.Scalar;
 
@@ -38,8 +39,7 @@ public final class SeededProver implements TrusteeProver {
   private Map<Integer, Deal> keyShareDeals = Map.of();
   private Optional<Scalar> keyShare = Optional.empty();
 
-  public SeededProver(
-      Manifest manifest, KeyFile key, Hash firstEntryHash, TranscriptVerifier verifier) {
+  public SeededProver(Manifest manifest, KeyFile key, Hash firstEntryHash, ShuffleSession session) {
     TrusteeId self = manifest.requireTrustee(key);
     parameters = manifest.getDkgParameters(self.role());
     memberIndex = self.index();
@@ -47,8 +47,8 @@ public final class SeededProver implements TrusteeProver {
         key.getSeed()
             .deriveSeed("trustee", manifest.getElectionId().toBytes(), firstEntryHash.toBytes());
     shareRecipient = new ShareRecipient(parameters, memberIndex, key.getDecryptionKey());
-    authorContext = verifier.getAuthorContext(self);
-    shuffleProver = new ShuffleProver(verifier.getShuffleSession(), seed);
+    authorContext = AuthorContexts.computeContext(manifest, self);
+    shuffleProver = new ShuffleProver(session, seed);
   }
 
   @Override

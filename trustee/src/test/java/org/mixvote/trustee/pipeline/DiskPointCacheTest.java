@@ -1,4 +1,4 @@
-package org.mixvote.election.verification;
+package org.mixvote.trustee.pipeline;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.mixvote.crypto.records.RecordCodec.compressPoints;

@@ -1,4 +1,4 @@
-package org.mixvote.election.verification;
+package org.mixvote.trustee.pipeline;
 
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -8,34 +8,33 @@ import java.util.Optional;
 import java.util.function.Function;
 import org.mixvote.common.VerificationException;
 import org.mixvote.crypto.decryption.AuthoredShare;
-import org.mixvote.crypto.decryption.ProvenShare;
 import org.mixvote.crypto.decryption.ThresholdDecryption;
-import org.mixvote.crypto.elgamal.CiphertextList;
 import org.mixvote.election.entry.DecryptionShareMessage;
 import org.mixvote.election.entry.Logged;
-import org.mixvote.election.entry.ShareShard;
 import org.mixvote.election.participant.TrusteeId;
 import org.mixvote.election.state.ElectionSnapshot;
+import org.mixvote.election.verification.DecryptionVerifier;
+import org.mixvote.election.verification.Thresholds;
 import org.mixvote.math.PointArray;
-import org.mixvote.tlog.blob.BlobReader;
 
 /** Verifies one shard of the decryption shares, and combines it into plaintexts. */
 final class ShardCombiner {
   private final int shardIndex;
-  private final BlobReader blobs;
+  private final DecryptionVerifier verifier;
   private final ThresholdDecryption decryption;
   private final Memo<TrusteeId, Optional<VerificationException>> defects;
   private volatile boolean hasFailedCombination;
 
-  ShardCombiner(int trusteeCount, BlobReader blobs, int shardIndex, CiphertextList shard) {
+  ShardCombiner(int trusteeCount, DecryptionVerifier verifier, int shardIndex) {
     this.shardIndex = shardIndex;
-    this.blobs = blobs;
-    this.decryption = new ThresholdDecryption(shard);
+    this.verifier = verifier;
+    this.decryption = verifier.hashShard(shardIndex);
     this.defects = new Memo<>(trusteeCount);
   }
 
   Optional<VerificationException> checkShare(ElectionSnapshot snapshot, TrusteeId author) {
-    return defects.getOrCompute(author, () -> decryption.checkShare(openShare(snapshot, author)));
+    return defects.getOrCompute(
+        author, () -> decryption.checkShare(verifier.openShare(snapshot, author, shardIndex)));
   }
 
   boolean hasFailedCombination() {
@@ -72,7 +71,9 @@ final class ShardCombiner {
       ElectionSnapshot snapshot, List<List<Logged<DecryptionShareMessage>>> committees) {
     Map<TrusteeId, AuthoredShare> shares = new HashMap<>();
     Function<Logged<DecryptionShareMessage>, AuthoredShare> opener =
-        entry -> shares.computeIfAbsent(entry.author(), author -> openShare(snapshot, author));
+        entry ->
+            shares.computeIfAbsent(
+                entry.author(), author -> verifier.openShare(snapshot, author, shardIndex));
     List<PointArray> segments = new ArrayList<>();
     Map<AuthoredShare, VerificationException> shareDefects =
         decryption.combineShares(
@@ -83,15 +84,5 @@ final class ShardCombiner {
     return shareDefects.isEmpty()
         ? Optional.of(PointArray.concatenate(segments))
         : Optional.empty();
-  }
-
-  private AuthoredShare openShare(ElectionSnapshot snapshot, TrusteeId author) {
-    ShareShard shard =
-        snapshot.count().findShare(author).orElseThrow().message().shards().get(shardIndex);
-    return new AuthoredShare(
-        author.index(),
-        AuthorContexts.computeContext(snapshot.manifest(), author),
-        Thresholds.getVerificationKey(snapshot, author),
-        new ProvenShare(BlobRecords.open(blobs, shard.points()), shard.proof()));
   }
 }

@@ -1,4 +1,4 @@
-package org.mixvote.election.verification;
+package org.mixvote.trustee.pipeline;
 
 import java.util.LinkedHashMap;
 import java.util.Objects;

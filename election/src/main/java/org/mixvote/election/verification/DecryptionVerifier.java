@@ -1,0 +1,199 @@
+package org.mixvote.election.verification;
+
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.function.Function;
+import java.util.function.Predicate;
+import org.mixvote.common.Hash;
+import org.mixvote.common.VerificationException;
+import org.mixvote.crypto.decryption.AggregateDecryption;
+import org.mixvote.crypto.decryption.AggregateShare;
+import org.mixvote.crypto.decryption.AuthoredShare;
+import org.mixvote.crypto.decryption.ProvenShare;
+import org.mixvote.crypto.decryption.ThresholdDecryption;
+import org.mixvote.crypto.elgamal.CiphertextList;
+import org.mixvote.crypto.records.RecordCodec;
+import org.mixvote.crypto.records.RecordSource;
+import org.mixvote.election.entry.AccusationMessage;
+import org.mixvote.election.entry.AggregateShareMessage;
+import org.mixvote.election.entry.Logged;
+import org.mixvote.election.entry.ShareShard;
+import org.mixvote.election.manifest.Manifest;
+import org.mixvote.election.participant.TrusteeId;
+import org.mixvote.election.result.Tally;
+import org.mixvote.election.state.ElectionSnapshot;
+import org.mixvote.election.state.count.PlaintextClaim;
+import org.mixvote.math.PointArray;
+import org.mixvote.tlog.blob.BlobReader;
+
+/**
+ * The checks of the entries that follow the seal, under their sections of
+ * docs/specification/proofs.md. Immutable: every call reads its blobs and verifies them.
+ */
+public final class DecryptionVerifier {
+  /** {@code tally} is empty unless every shard has proven plaintexts. */
+  record Report(Optional<Tally> tally, List<Misconduct> misconduct) {}
+
+  private final BlobReader blobs;
+  private final List<CiphertextList> shards;
+
+  /** Creates a verifier for the result of {@link TranscriptVerifier#verifySealedList}. */
+  public DecryptionVerifier(
+      ElectionSnapshot snapshot, BlobReader blobs, CiphertextList sealedList) {
+    this.blobs = blobs;
+    this.shards = snapshot.getShards().stream().map(sealedList::slice).toList();
+  }
+
+  /** Section "Plaintexts and aggregate shares": the weights {@code t} and the sum {@code F}. */
+  public AggregateDecryption computeAggregate(PlaintextClaim claim) {
+    // The entry hash covers the sealed list's id, the shard index and the plaintexts' id.
+    return new AggregateDecryption(shards.get(claim.getShardIndex()), claim.entry().entryHash());
+  }
+
+  /** Section "Plaintexts and aggregate shares": {@code aggregate.proof}. */
+  public static Optional<VerificationException> checkAggregateShare(
+      ElectionSnapshot snapshot,
+      AggregateDecryption aggregate,
+      Logged<AggregateShareMessage> entry) {
+    return Defects.findDefect(
+        "aggregate.proof",
+        () ->
+            aggregate.verifyShare(
+                AuthorContexts.computeContext(snapshot.manifest(), entry.author()),
+                Thresholds.getVerificationKey(snapshot, entry.author()),
+                entry.message().share()));
+  }
+
+  /**
+   * Section "Plaintexts and aggregate shares": {@code plaintexts.*}. Returns nothing until both
+   * committees have their threshold of shares for which {@code isValidShare} holds.
+   */
+  public Optional<PlaintextFinding> checkPlaintexts(
+      Manifest manifest,
+      PlaintextClaim claim,
+      AggregateDecryption aggregate,
+      Predicate<Logged<AggregateShareMessage>> isValidShare) {
+    Optional<List<SortedMap<Integer, AggregateShare>>> shares =
+        Thresholds.selectEntries(manifest, claim.shares(), isValidShare)
+            .map(committees -> committees.stream().map(DecryptionVerifier::indexShares).toList());
+    if (shares.isEmpty()) {
+      return Optional.empty();
+    }
+    RecordSource records =
+        BlobRecords.open(blobs, claim.entry().message().plaintexts().reference());
+    TallyCounter counter = new TallyCounter(manifest.getAnswerCodec());
+    Optional<VerificationException> defect =
+        Defects.findDefect(
+            "plaintexts.encoding",
+            () -> {
+              PointArray plaintexts = RecordCodec.decodePoints(records);
+              aggregate.verifyPlaintexts(plaintexts, shares.get());
+              counter.countPlaintexts(plaintexts);
+            });
+    return Optional.of(
+        new PlaintextFinding(
+            defect, defect.isEmpty() ? Optional.of(counter.toTally()) : Optional.empty()));
+  }
+
+  /**
+   * Section "Plaintexts and aggregate shares": adds the first proven claim of each shard, or
+   * returns nothing if a shard has none. {@code findings} gives the results of {@link
+   * #checkPlaintexts}.
+   */
+  public static Optional<Tally> sumTallies(
+      ElectionSnapshot snapshot, Function<PlaintextClaim, Optional<PlaintextFinding>> findings) {
+    TallyCounter counter = new TallyCounter(snapshot.manifest().getAnswerCodec());
+    boolean isComplete = true;
+    for (int shardIndex = 0; shardIndex < snapshot.getShards().size(); shardIndex++) {
+      Optional<Tally> shardTally =
+          snapshot.count().getClaims(shardIndex).stream()
+              .flatMap(claim -> findings.apply(claim).flatMap(PlaintextFinding::tally).stream())
+              .findFirst();
+      shardTally.ifPresent(counter::addTally);
+      isComplete &= shardTally.isPresent();
+    }
+    return isComplete ? Optional.of(counter.toTally()) : Optional.empty();
+  }
+
+  /** Section "Decryption shares and accusations": {@code share.*}, for one shard. */
+  public Optional<VerificationException> checkShare(
+      ElectionSnapshot snapshot, TrusteeId author, int shardIndex) {
+    return hashShard(shardIndex).checkShare(openShare(snapshot, author, shardIndex));
+  }
+
+  /**
+   * Section "Decryption shares and accusations": the accused's defect, or {@code accusation.false}.
+   */
+  Misconduct checkAccusation(ElectionSnapshot snapshot, Logged<AccusationMessage> entry) {
+    TrusteeId accused = entry.message().accused();
+    int shardIndex = entry.message().shardIndex();
+    Optional<VerificationException> defect = checkShare(snapshot, accused, shardIndex);
+    if (defect.isPresent()) {
+      return Misconduct.of(snapshot.count().findShare(accused).orElseThrow(), defect.get());
+    }
+    String message = "shard %s of the share of %s is valid".formatted(shardIndex, accused);
+    return Misconduct.of(entry, new VerificationException("accusation.false", message));
+  }
+
+  /** Checks every accusation, claim and aggregate share, the unused ones included. */
+  Report checkEntries(ElectionSnapshot snapshot) {
+    Set<Misconduct> misconduct = new LinkedHashSet<>();
+    snapshot
+        .count()
+        .accusations()
+        .forEach(entry -> misconduct.add(checkAccusation(snapshot, entry)));
+    Map<Hash, PlaintextFinding> findings = new HashMap<>();
+    for (PlaintextClaim claim : snapshot.count().claims()) {
+      AggregateDecryption aggregate = computeAggregate(claim);
+      Map<TrusteeId, Misconduct> invalidShares = new LinkedHashMap<>();
+      for (Logged<AggregateShareMessage> share : claim.shares()) {
+        checkAggregateShare(snapshot, aggregate, share)
+            .ifPresent(defect -> invalidShares.put(share.author(), Misconduct.of(share, defect)));
+      }
+      Optional<PlaintextFinding> finding =
+          checkPlaintexts(
+              snapshot.manifest(),
+              claim,
+              aggregate,
+              share -> !invalidShares.containsKey(share.author()));
+      finding.ifPresent(found -> findings.put(claim.entry().entryHash(), found));
+      finding
+          .flatMap(PlaintextFinding::defect)
+          .ifPresent(defect -> misconduct.add(Misconduct.of(claim.entry(), defect)));
+      misconduct.addAll(invalidShares.values());
+    }
+    return new Report(
+        sumTallies(snapshot, claim -> Optional.ofNullable(findings.get(claim.entry().entryHash()))),
+        List.copyOf(misconduct));
+  }
+
+  /** Returns the statement of a shard's decryption shares, which includes its {@code list_hash}. */
+  public ThresholdDecryption hashShard(int shardIndex) {
+    return new ThresholdDecryption(shards.get(shardIndex));
+  }
+
+  /** Returns one shard of the author's logged share, without verifying it. */
+  public AuthoredShare openShare(ElectionSnapshot snapshot, TrusteeId author, int shardIndex) {
+    ShareShard shard =
+        snapshot.count().findShare(author).orElseThrow().message().shards().get(shardIndex);
+    return new AuthoredShare(
+        author.index(),
+        AuthorContexts.computeContext(snapshot.manifest(), author),
+        Thresholds.getVerificationKey(snapshot, author),
+        new ProvenShare(BlobRecords.open(blobs, shard.points()), shard.proof()));
+  }
+
+  private static SortedMap<Integer, AggregateShare> indexShares(
+      List<Logged<AggregateShareMessage>> entries) {
+    SortedMap<Integer, AggregateShare> shares = new TreeMap<>();
+    entries.forEach(entry -> shares.put(entry.author().index(), entry.message().share()));
+    return shares;
+  }
+}

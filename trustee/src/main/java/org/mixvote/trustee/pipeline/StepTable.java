@@ -1,0 +1,141 @@
+package org.mixvote.trustee.pipeline;
+
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Objects;
+import java.util.SequencedMap;
+import java.util.Set;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import org.mixvote.common.Hash;
+import org.mixvote.crypto.elgamal.CiphertextList;
+import org.mixvote.election.entry.ShuffleMessage;
+import org.mixvote.election.state.ElectionSnapshot;
+import org.mixvote.election.state.ballots.CascadeInput;
+import org.mixvote.election.state.cascade.Cascade;
+import org.mixvote.election.state.cascade.CascadeStatus;
+import org.mixvote.election.state.cascade.Lease;
+import org.mixvote.election.state.cascade.LeaseRecord;
+import org.mixvote.election.state.cascade.Review;
+import org.mixvote.election.state.cascade.ReviewStatus;
+import org.mixvote.tlog.blob.BlobReader;
+
+/**
+ * Mirrors the cascade's schedule as one step for each lease. It alone interprets the schedule: it
+ * decides which steps are cancelled, which may be deferred, and which lists stay in memory.
+ * Thread-safe; the monitor is never held during a read or a computation.
+ */
+final class StepTable {
+  /** The step being verified and the one being received; each list takes 128 bytes a ballot. */
+  static final int MAXIMUM_DECODED_STEP_COUNT = 2;
+
+  private final BlobReader blobs;
+  private final SequencedMap<Lease, CascadeStep> steps = new LinkedHashMap<>();
+  private final Memo<Hash, CiphertextList> cascadeInput = new Memo<>(1);
+  private volatile @Nullable ElectionSnapshot newestSnapshot;
+
+  StepTable(BlobReader blobs) {
+    this.blobs = blobs;
+  }
+
+  ElectionSnapshot getSnapshot() {
+    return Objects.requireNonNull(newestSnapshot);
+  }
+
+  /** Opens and cancels steps, unless {@code snapshot} is older than an earlier one. */
+  synchronized void recordSnapshot(ElectionSnapshot snapshot) {
+    if (newestSnapshot != null && snapshot.logSize() <= getSnapshot().logSize()) {
+      return;
+    }
+    newestSnapshot = snapshot;
+    snapshot.cascade().ifPresent(this::updateSteps);
+  }
+
+  synchronized CascadeStep getStep(Lease lease) {
+    return Objects.requireNonNull(steps.get(lease));
+  }
+
+  synchronized CascadeStep getStep(Review<ShuffleMessage> shuffle) {
+    return steps.values().stream()
+        .filter(step -> step.getLease().holder().equals(shuffle.getAuthor()))
+        .filter(step -> step.getLease().attempt() == shuffle.getMessage().attempt())
+        .findFirst()
+        .orElseThrow();
+  }
+
+  synchronized boolean hasLaterLease(CascadeStep step) {
+    return !steps.sequencedValues().getLast().equals(step);
+  }
+
+  /** Tells whether the board needs no verdict on {@code step}, and has leased its output. */
+  boolean isDeferrable(CascadeStep step) {
+    return getCascade().getStatus(step.getLease().holder()) == CascadeStatus.ACCEPTED
+        && hasLaterLease(step);
+  }
+
+  /** Tells whether the live lease's output can be decoded within the limit on decoded steps. */
+  synchronized boolean hasDecodingCapacity() {
+    return streamLoggedSteps().filter(CascadeStep::isOpen).count() < MAXIMUM_DECODED_STEP_COUNT;
+  }
+
+  /** Returns the cascade's input or a logged output. */
+  CiphertextList getList(Hash listHash) {
+    CascadeInput input = getCascade().getInput();
+    return listHash.equals(input.getHash())
+        ? cascadeInput.getOrCompute(listHash, () -> CiphertextList.decode(input))
+        : getProducer(listHash).getOutputList();
+  }
+
+  /** Frees each list that neither the next shuffle nor the next verifications need. */
+  synchronized void releaseLists() {
+    // Before the first lease, asking for the current list's hash would hash the whole input here.
+    if (steps.isEmpty()) {
+      return;
+    }
+    Cascade cascade = getCascade();
+    Set<Hash> neededHashes = new HashSet<>(Set.of(cascade.getCurrentListHash()));
+    cascade.getShuffles().stream()
+        .filter(shuffle -> shuffle.status() == ReviewStatus.PENDING)
+        .forEach(shuffle -> neededHashes.add(shuffle.getMessage().getOutputHash()));
+    streamLoggedSteps()
+        .filter(CascadeStep::isOpen)
+        .limit(MAXIMUM_DECODED_STEP_COUNT)
+        .map(CascadeStep::getMessage)
+        .forEach(
+            message -> neededHashes.addAll(List.of(message.inputHash(), message.getOutputHash())));
+    streamLoggedSteps()
+        .filter(step -> !neededHashes.contains(step.getMessage().getOutputHash()))
+        .forEach(CascadeStep::releaseOutput);
+    if (!neededHashes.contains(cascade.getInput().getHash())) {
+      cascadeInput.removeValue(cascade.getInput().getHash());
+    }
+  }
+
+  private void updateSteps(Cascade cascade) {
+    for (LeaseRecord granted : cascade.getLeaseHistory()) {
+      CascadeStep step =
+          steps.computeIfAbsent(granted.lease(), lease -> new CascadeStep(lease, blobs));
+      if (granted.hasExpired()) {
+        step.cancelWork();
+      }
+    }
+    cascade.getShuffles().forEach(shuffle -> getStep(shuffle).recordEntry(shuffle.entry()));
+    releaseLists();
+  }
+
+  private synchronized CascadeStep getProducer(Hash listHash) {
+    return streamLoggedSteps()
+        .filter(step -> step.getMessage().getOutputHash().equals(listHash))
+        .findFirst()
+        .orElseThrow(() -> new IllegalArgumentException("the log names no list " + listHash));
+  }
+
+  private Stream<CascadeStep> streamLoggedSteps() {
+    return steps.values().stream().filter(step -> step.findEntry().isPresent());
+  }
+
+  private Cascade getCascade() {
+    return getSnapshot().cascade().orElseThrow();
+  }
+}
