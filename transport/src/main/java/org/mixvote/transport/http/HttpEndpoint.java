@@ -15,6 +15,7 @@ import io.vertx.core.http.PoolOptions;
 import io.vertx.core.http.RequestOptions;
 import io.vertx.core.internal.CloseFuture;
 import io.vertx.core.internal.VertxInternal;
+import java.lang.ref.Reference;
 import java.net.URI;
 import java.time.Duration;
 import java.util.Objects;
@@ -196,6 +197,7 @@ public final class HttpEndpoint implements AutoCloseable {
     var _ = closing.handle((_, _) -> vertxClosing.remove(hook));
   }
 
+  @SuppressWarnings("ReachabilityFenceUsage")
   private CompletableFuture<Response> sendRequest(
       HttpMethod method, String path, byte[] body, int maximumResponseByteCount, Duration timeout) {
     URI baseUrl = getBaseUrl();
@@ -205,7 +207,11 @@ public final class HttpEndpoint implements AutoCloseable {
             .setPort(baseUrl.getPort() < 0 ? null : baseUrl.getPort())
             .setMethod(method)
             .setURI(basePath + path);
-    return new ClientExchange(baseUrl, options, maximumResponseByteCount)
-        .start(context, client, body, timeout);
+    CompletableFuture<Response> response =
+        new ClientExchange(baseUrl, options, maximumResponseByteCount)
+            .start(context, client, body, timeout);
+    // Vert.x closes a client that is garbage collected, which fails requests without a connection.
+    var _ = response.whenComplete((_, _) -> Reference.reachabilityFence(client));
+    return response;
   }
 }
