@@ -38,6 +38,12 @@ public final class BoardOptions {
     int run(Manifest manifest, VoterClient client) throws IOException;
   }
 
+  /** A command's work with the pinned manifest; returns the exit status. */
+  @FunctionalInterface
+  public interface ManifestAction {
+    int run(Vertx vertx, Manifest manifest) throws IOException;
+  }
+
   @Option(names = "--election-id", paramLabel = "HEX", description = ElectionIdOption.DESCRIPTION)
   @Nullable Hash electionId;
 
@@ -91,12 +97,29 @@ public final class BoardOptions {
 
   /** Fetches the pinned manifest and runs {@code action} with a client of its replicas. */
   public int runWithClient(ClientAction action) throws IOException {
+    return runWithManifest((vertx, manifest) -> runWithClient(vertx, manifest, action));
+  }
+
+  public int runWithClient(Vertx vertx, Manifest manifest, ClientAction action) throws IOException {
+    try (VoterClient client = VoterClient.connect(vertx, manifest, listReplicaUrls())) {
+      return action.run(manifest, client);
+    } catch (SignedForkException fork) {
+      throw new VerificationException(
+          fork.getCheckName(),
+          "the board has shown two conflicting logs. Send %s to the election officials and to an auditor."
+              .formatted(saveEvidence(Evidence.ofFork(manifest, fork))));
+    }
+  }
+
+  /** Fetches the pinned manifest from any replica, and runs {@code action}. */
+  public int runWithManifest(ManifestAction action) throws IOException {
     return runWithManifest(Optional.empty(), action);
   }
 
   /** Like {@link #runWithClient}, but needs no replica if the manifest is on this machine. */
   public int runWithLocalManifest(ClientAction action) throws IOException {
-    return runWithManifest(findLocalManifest(), action);
+    return runWithManifest(
+        findLocalManifest(), (vertx, manifest) -> runWithClient(vertx, manifest, action));
   }
 
   /** Returns the node's manifest, or {@code manifest.json} beside the addresses file, if pinned. */
@@ -120,7 +143,7 @@ public final class BoardOptions {
                 : Optional.empty());
   }
 
-  private int runWithManifest(Optional<Manifest> localManifest, ClientAction action)
+  private int runWithManifest(Optional<Manifest> localManifest, ManifestAction action)
       throws IOException {
     Hash pinnedElectionId = resolveElectionId();
     List<URI> urls = listReplicaUrls();
@@ -131,14 +154,7 @@ public final class BoardOptions {
               ? localManifest.get()
               : Futures.await(
                   ManifestFetcher.fetchManifest(vertx, urls, pinnedElectionId, getTimeout()));
-      try (VoterClient client = VoterClient.connect(vertx, manifest, urls)) {
-        return action.run(manifest, client);
-      } catch (SignedForkException fork) {
-        throw new VerificationException(
-            fork.getCheckName(),
-            "the board has shown two conflicting logs. Send %s to the election officials and to an auditor."
-                .formatted(saveEvidence(Evidence.ofFork(manifest, fork))));
-      }
+      return action.run(vertx, manifest);
     } finally {
       vertx.close();
     }

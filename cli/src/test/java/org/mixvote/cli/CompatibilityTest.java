@@ -13,9 +13,6 @@ import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Optional;
-import java.util.regex.MatchResult;
-import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -32,17 +29,13 @@ import org.mixvote.board.storage.RocksBoardStore;
 import org.mixvote.board.storage.StoreOwner;
 import org.mixvote.cli.key.SecretInput;
 import org.mixvote.client.status.ElectionStatus;
-import org.mixvote.common.Directories;
 import org.mixvote.common.Hash;
 import org.mixvote.election.participant.AddressBook;
 import org.mixvote.election.participant.Role;
-import org.mixvote.node.directory.NodeFile;
 import org.mixvote.node.directory.NodeSettings;
 import org.mixvote.node.directory.PinnedNode;
 import org.mixvote.rehearsal.cluster.LoopbackPorts;
 import org.mixvote.replica.Replica;
-import org.mixvote.replica.ReplicaConfiguration;
-import org.mixvote.replica.ReplicaDecorator;
 import org.mixvote.tlog.checkpoint.Receipt;
 import org.mixvote.trustee.mixer.Mixer;
 import org.mixvote.trustee.mixer.MixerConfiguration;
@@ -71,7 +64,6 @@ class CompatibilityTest {
           + MANIFEST_OPTIONS;
   private static final String POSTPONE_COMMAND =
       "postpone submit ./public/NAME.json --signature ./public/NAME-replica-1.bin ./public/NAME-replica-2.bin ./public/NAME-replica-3.bin";
-  private static final Pattern CODE = Pattern.compile("\\w{4}(-\\w{4}){5}");
 
   private final List<AutoCloseable> resources = new ArrayList<>();
   private ReleaseFixture fixture;
@@ -117,10 +109,12 @@ class CompatibilityTest {
         .runCommand("reissue letter ./public/reissue.receipt --output ./letter.html" + options)
         .assertSuccess();
 
-    assertThat(readCodes("letters")).hasSize(12).isEqualTo(readCodes(party + "/mail-merge"));
-    assertThat(readCodes("letter.html"))
+    assertThat(fixture.readCodes("letters"))
+        .hasSize(12)
+        .isEqualTo(fixture.readCodes(party + "/mail-merge"));
+    assertThat(fixture.readCodes("letter.html"))
         .hasSize(1)
-        .isEqualTo(readCodes(party + "/new-letter.html"));
+        .isEqualTo(fixture.readCodes(party + "/new-letter.html"));
   }
 
   @Test
@@ -227,8 +221,8 @@ class CompatibilityTest {
     Files.write(
         fixture.resolvePath("codes"),
         List.of(
-            readCodes("registrar-0/mail-merge").getLast(),
-            readCodes("registrar-1/mail-merge").getLast()));
+            fixture.readCodes("registrar-0/mail-merge").getLast(),
+            fixture.readCodes("registrar-1/mail-merge").getLast()));
     String findCommand = "receipt find --voter 11 --codes ./codes";
     String oldFingerprint =
         fixture
@@ -257,6 +251,10 @@ class CompatibilityTest {
     assertTally(fixture.runCommand("audit" + BOARD_OPTIONS), 7);
     assertThat(checkReceipt("./voter/counted.receipt")).isEqualTo("counted");
     assertThat(checkReceipt("./new.receipt")).isEqualTo("counted");
+    // The stored archive continues the same log without that ballot.
+    fixture
+        .runCommand("receipt check ./new.receipt --archive ./auditor/archive" + ID_OPTION)
+        .assertFailure(1, "the board contradicts");
     assertThat(queryBoard(findCommand, "fingerprint"))
         .isEqualTo(vote.getText("fingerprint"))
         .isNotEqualTo(oldFingerprint);
@@ -329,17 +327,7 @@ class CompatibilityTest {
     addresses.write(fixture.resolvePath("new-addresses.json"));
     Clock clock = Clock.offset(Clock.systemUTC(), Duration.between(Instant.now(), RESTART_TIME));
     for (int index = 0; index < addresses.replicas().size(); index++) {
-      NodeSettings settings = fixture.readSettings("replica-" + index, directoryName);
-      ReplicaConfiguration configuration =
-          new ReplicaConfiguration(
-              settings.readManifest(),
-              () -> addresses,
-              SecretInput.readNodeKey(settings, Role.REPLICA),
-              settings.files().get(NodeFile.ROLL),
-              settings.dataDirectory(),
-              Optional.empty(),
-              Optional.empty());
-      resources.add(Replica.start(configuration, ReplicaDecorator.NONE, clock));
+      resources.add(fixture.startReplica(index, directoryName, addresses, clock));
     }
     for (URI url : addresses.getPublicUrls()) {
       Polling.waitUntil(() -> hasNewBlock(fetchStatus(url)));
@@ -424,10 +412,5 @@ class CompatibilityTest {
             .hasMessageContaining("generation 0 was used on input");
       }
     }
-  }
-
-  private List<String> readCodes(String path) throws IOException {
-    String text = Files.readString(Directories.listFileSizes(fixture.resolvePath(path)).firstKey());
-    return CODE.matcher(text).results().map(MatchResult::group).distinct().toList();
   }
 }

@@ -5,18 +5,32 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Clock;
 import java.util.Arrays;
 import java.util.EnumMap;
+import java.util.List;
 import java.util.Map;
+import java.util.Optional;
+import java.util.regex.MatchResult;
+import java.util.regex.Pattern;
+import org.mixvote.cli.key.SecretInput;
+import org.mixvote.common.Directories;
 import org.mixvote.election.manifest.Manifest;
+import org.mixvote.election.participant.AddressBook;
+import org.mixvote.election.participant.Role;
 import org.mixvote.node.directory.NodeFile;
 import org.mixvote.node.directory.NodeSettings;
 import org.mixvote.node.directory.PinnedNode;
+import org.mixvote.replica.Replica;
+import org.mixvote.replica.ReplicaConfiguration;
+import org.mixvote.replica.ReplicaDecorator;
 
 /**
  * A writable copy of the election in {@code fixtures/RELEASE}, with one directory for each party.
  */
 record ReleaseFixture(Path root) {
+  private static final Pattern CODE = Pattern.compile("\\w{4}(-\\w{4}){5}");
+
   static ReleaseFixture extractRelease(String release, Path root)
       throws IOException, InterruptedException {
     String archive = Path.of("../fixtures", release, "election.tar.gz").toString();
@@ -46,6 +60,26 @@ record ReleaseFixture(Path root) {
       files.put(NodeFile.PASSPHRASE, passphraseFile);
     }
     return PinnedNode.read(dataDirectory).toSettings(dataDirectory, files);
+  }
+
+  Replica startReplica(int index, String directoryName, AddressBook addresses, Clock clock)
+      throws IOException {
+    NodeSettings settings = readSettings("replica-" + index, directoryName);
+    ReplicaConfiguration configuration =
+        new ReplicaConfiguration(
+            settings.readManifest(),
+            () -> addresses,
+            SecretInput.readNodeKey(settings, Role.REPLICA),
+            settings.files().get(NodeFile.ROLL),
+            settings.dataDirectory(),
+            Optional.empty(),
+            Optional.empty());
+    return Replica.start(configuration, ReplicaDecorator.NONE, clock);
+  }
+
+  List<String> readCodes(String path) throws IOException {
+    String text = Files.readString(Directories.listFileSizes(resolvePath(path)).firstKey());
+    return CODE.matcher(text).results().map(MatchResult::group).distinct().toList();
   }
 
   /** Runs {@code command}, in which a word that starts with "./" is a path in the copy. */

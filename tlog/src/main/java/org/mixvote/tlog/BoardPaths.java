@@ -14,18 +14,20 @@ public final class BoardPaths {
   /** Served by replicas only. */
   public static final String PREFIX_PROOF = "v1/log/prefix";
 
+  public static final String BLOB_PREFIX = "blob/";
+
   private BoardPaths() {}
 
   public static String getDescriptorPath(Hash blobId) {
-    return "blob/" + blobId + "/descriptor";
+    return BLOB_PREFIX + blobId + "/descriptor";
   }
 
   public static String getChunkPath(Hash blobId, int chunkIndex) {
-    return "blob/" + blobId + "/" + chunkIndex;
+    return BLOB_PREFIX + blobId + "/" + chunkIndex;
   }
 
   /** Returns the path at which an uploader requests a replica's storage acknowledgement. */
   public static String getAcknowledgementPath(Hash blobId) {
-    return "blob/" + blobId + "/acknowledgement";
+    return BLOB_PREFIX + blobId + "/acknowledgement";
   }
 }

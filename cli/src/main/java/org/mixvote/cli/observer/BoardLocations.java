@@ -9,15 +9,18 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.mixvote.cli.BoardOptions;
 import org.mixvote.cli.UsageException;
+import org.mixvote.client.board.BoardCopy;
 import org.mixvote.client.board.BoardSource;
 import org.mixvote.election.participant.AddressBook;
+import org.mixvote.node.directory.StoredBoardCopy;
 import org.mixvote.transport.VertxFactory;
+import org.mixvote.trustee.node.ResourceStack;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
-/** The copies from which a command reads a board: one archive directory, or any number of URLs. */
+/** The copies from which a command reads a board: any number of directories and URLs. */
 public final class BoardLocations {
-  private static final int MAXIMUM_URL_COUNT = 100;
+  private static final int MAXIMUM_LOCATION_COUNT = 100;
 
   /** A command's work on an open board. */
   @FunctionalInterface
@@ -29,7 +32,7 @@ public final class BoardLocations {
       arity = "0..*",
       paramLabel = "BOARD",
       description =
-          "An archive directory, or the URLs of replicas and mirrors. A file that one URL fails to deliver is read from another.")
+          "Archive directories, replicas' data directories or backups, or URLs of replicas and mirrors. A file that one lacks is read from another.")
   List<String> locations = new ArrayList<>();
 
   @Option(
@@ -38,27 +41,51 @@ public final class BoardLocations {
       description = "An addresses file, whose replicas are added to the URLs.")
   @Nullable Path addressesFile;
 
+  /** Returns whether every copy is local, so that the board cannot grow. */
   public boolean isDirectory() {
-    return addressesFile == null && locations.size() == 1 && !locations.getFirst().contains("://");
+    return addressesFile == null
+        && !locations.isEmpty()
+        && locations.stream().noneMatch(BoardLocations::isUrl);
   }
 
   public <T> T callWithSource(SourceAction<T> action) throws IOException {
-    if (isDirectory()) {
-      return action.readBoard(BoardSource.openDirectory(Path.of(locations.getFirst())));
-    }
-    List<URI> urls = new ArrayList<>(locations.stream().map(BoardOptions::parseUrl).toList());
+    List<String> allLocations = new ArrayList<>(locations);
     if (addressesFile != null) {
-      urls.addAll(AddressBook.read(addressesFile).getPublicUrls());
+      AddressBook.read(addressesFile)
+          .getPublicUrls()
+          .forEach(url -> allLocations.add(url.toString()));
     }
-    if (urls.isEmpty()) {
+    if (allLocations.isEmpty()) {
       throw new UsageException("either BOARD or --addresses is required");
     }
-    UsageException.requireRange("the number of URLs", urls.size(), 1, MAXIMUM_URL_COUNT);
-    Vertx vertx = VertxFactory.createVertx(1);
-    try (BoardSource source = BoardSource.openUrls(vertx, urls)) {
-      return action.readBoard(source);
-    } finally {
-      vertx.close();
+    return callWithSource(allLocations, action);
+  }
+
+  /** Calls {@code action} with the directories and URLs in {@code locations}. */
+  public static <T> T callWithSource(List<String> locations, SourceAction<T> action)
+      throws IOException {
+    UsageException.requireRange(
+        "the number of locations", locations.size(), 1, MAXIMUM_LOCATION_COUNT);
+    List<URI> urls =
+        locations.stream().filter(BoardLocations::isUrl).map(BoardOptions::parseUrl).toList();
+    try (ResourceStack resources = new ResourceStack()) {
+      List<BoardCopy> copies = new ArrayList<>();
+      if (!urls.isEmpty()) {
+        Vertx vertx = VertxFactory.createVertx(1);
+        resources.addResource(vertx::close);
+        copies.addAll(BoardCopy.openUrls(vertx, urls));
+      }
+      resources.addResource(() -> copies.forEach(BoardCopy::close));
+      for (String location : locations) {
+        if (!isUrl(location)) {
+          copies.add(StoredBoardCopy.openDirectory(Path.of(location)));
+        }
+      }
+      return action.readBoard(BoardSource.fromCopies(copies));
     }
+  }
+
+  private static boolean isUrl(String location) {
+    return location.contains("://");
   }
 }

@@ -9,6 +9,7 @@ import org.mixvote.client.voting.VoterClient;
 import org.mixvote.client.voting.VoterSession;
 import org.mixvote.crypto.credential.CredentialKey;
 import org.mixvote.crypto.credential.VoterCode;
+import org.mixvote.election.manifest.Manifest;
 import picocli.CommandLine.Option;
 
 /** A voter's number and codes. */
@@ -32,9 +33,12 @@ final class CredentialOptions {
   }
 
   VoterSession openSession(VoterClient client, VoterInput input) throws IOException {
+    return new VoterSession(client, getRollIndex(), readKey(client.getManifest(), input));
+  }
+
+  CredentialKey readKey(Manifest manifest, VoterInput input) throws IOException {
     int index = getRollIndex();
     List<VoterCode> codes = codesFile == null ? input.promptForCodes() : input.readCodes(codesFile);
-    return new VoterSession(
-        client, index, CredentialKey.derive(client.getManifest().getNonce(), index, codes));
+    return CredentialKey.derive(manifest.getNonce(), index, codes);
   }
 }

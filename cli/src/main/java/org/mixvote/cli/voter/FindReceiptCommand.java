@@ -4,17 +4,16 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
-import org.mixvote.cli.BoardOptions;
 import org.mixvote.cli.ExitStatus;
 import org.mixvote.cli.OutputFiles;
 import org.mixvote.cli.OutputOptions;
+import org.mixvote.client.receipt.BallotLookup;
 import org.mixvote.client.receipt.ReceiptChecker;
 import org.mixvote.client.receipt.ReceiptStatus;
 import org.mixvote.client.statement.PollState;
 import org.mixvote.client.voting.BallotReceipt;
-import org.mixvote.client.voting.VoterClient;
-import org.mixvote.client.voting.VoterSession;
 import org.mixvote.common.DurableFiles;
+import org.mixvote.crypto.credential.CredentialKey;
 import org.mixvote.election.manifest.Manifest;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -35,7 +34,7 @@ final class FindReceiptCommand implements Callable<Integer> {
       String fingerprint,
       long logIndex) {}
 
-  @Mixin BoardOptions board;
+  @Mixin LookupOptions source;
   @Mixin CredentialOptions credential;
 
   @Option(names = "--receipt", paramLabel = "FILE", description = "The receipt file to create.")
@@ -48,14 +47,14 @@ final class FindReceiptCommand implements Callable<Integer> {
     if (receiptFile != null) {
       OutputFiles.prepareNewFiles(receiptFile);
     }
-    return board.runWithClient(this::findBallot);
+    return source.runWithLookup(output, this::findBallot);
   }
 
-  private int findBallot(Manifest manifest, VoterClient client) throws IOException {
-    VoterSession.CurrentBallot current =
-        credential
-            .openSession(client, new VoterInput(manifest, LineInput.openSystemInput()))
-            .findCurrentBallot(board.getTimeout());
+  private int findBallot(BallotLookup lookup) throws IOException {
+    Manifest manifest = lookup.getManifest();
+    CredentialKey key =
+        credential.readKey(manifest, new VoterInput(manifest, LineInput.openSystemInput()));
+    BallotLookup.CurrentBallot current = lookup.findCurrentBallot(credential.getRollIndex(), key);
     PollState polls = current.pollState();
     if (current.receipt().isPresent()) {
       reportBallot(current.receipt().get(), polls);

@@ -9,22 +9,19 @@ import java.util.Map;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
 import org.mixvote.administration.input.ReceiptFiles;
-import org.mixvote.cli.BoardOptions;
 import org.mixvote.cli.ExitStatus;
 import org.mixvote.cli.ManifestOptions;
 import org.mixvote.cli.OutputOptions;
+import org.mixvote.client.receipt.BallotLookup;
 import org.mixvote.client.receipt.Evidence;
 import org.mixvote.client.receipt.ReceiptCheck;
-import org.mixvote.client.receipt.ReceiptChecker;
 import org.mixvote.client.receipt.ReceiptStatus;
 import org.mixvote.client.voting.BallotReceipt;
 import org.mixvote.client.voting.TrackingCode;
-import org.mixvote.client.voting.VoterClient;
 import org.mixvote.common.MalformedDataException;
 import org.mixvote.common.VerificationException;
 import org.mixvote.election.json.DocumentFiles;
 import org.mixvote.election.manifest.Manifest;
-import org.mixvote.transport.Futures;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -52,7 +49,7 @@ public final class ReceiptCommand {
     @Parameters(paramLabel = "RECEIPT", description = "A receipt file or a tracking code.")
     String receiptArgument;
 
-    @Mixin BoardOptions board;
+    @Mixin LookupOptions source;
 
     @Option(
         names = "--voter",
@@ -64,18 +61,17 @@ public final class ReceiptCommand {
 
     @Override
     public Integer call() throws IOException {
-      return board.runWithClient(this::checkReceipt);
+      return source.runWithLookup(output, this::checkReceipt);
     }
 
-    private int checkReceipt(Manifest manifest, VoterClient client) throws IOException {
-      BallotReceipt receipt = loadReceipt(manifest, client);
+    private int checkReceipt(BallotLookup lookup) throws IOException {
+      BallotReceipt receipt = loadReceipt(lookup);
       if (rollIndex != null) {
         receipt.requireRollIndex(rollIndex);
       }
-      ReceiptCheck check =
-          Futures.await(new ReceiptChecker(client).checkReceipt(receipt, board.getTimeout()));
+      ReceiptCheck check = lookup.checkReceipt(receipt);
       String evidenceFile =
-          check.evidence().isPresent() ? board.saveEvidence(check.evidence().get()) : null;
+          check.evidence().isPresent() ? source.board.saveEvidence(check.evidence().get()) : null;
       output.printResult(
           new CheckResult(
               check.status().name().toLowerCase(Locale.ROOT),
@@ -91,11 +87,11 @@ public final class ReceiptCommand {
       return ExitStatus.of(check.status() != ReceiptStatus.CONTRADICTED);
     }
 
-    private BallotReceipt loadReceipt(Manifest manifest, VoterClient client) throws IOException {
+    private BallotReceipt loadReceipt(BallotLookup lookup) throws IOException {
       Path file = Path.of(receiptArgument);
       if (Files.exists(file)) {
         return ReceiptFiles.readReceipt(
-            file, "a ballot receipt", bytes -> BallotReceipt.parse(bytes, manifest));
+            file, "a ballot receipt", bytes -> BallotReceipt.parse(bytes, lookup.getManifest()));
       }
       TrackingCode code;
       try {
@@ -109,7 +105,8 @@ public final class ReceiptCommand {
                 .formatted(receiptArgument, exception.getMessage()),
             exception);
       }
-      return Futures.await(client.findBallot(code, board.getTimeout()))
+      return lookup
+          .findBallot(code)
           .orElseThrow(
               () ->
                   new VerificationException(
@@ -125,7 +122,7 @@ public final class ReceiptCommand {
         case NOT_COUNTED -> "is saved, but too few ballots were cast for a secret count.";
         case CONTRADICTED ->
             "has a valid receipt that the board contradicts. Send %s to the election officials and to an auditor."
-                .formatted(evidenceFile);
+                .formatted(evidenceFile == null ? "the receipt" : evidenceFile);
       };
     }
   }

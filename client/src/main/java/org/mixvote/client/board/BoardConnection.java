@@ -61,16 +61,14 @@ public final class BoardConnection implements AutoCloseable {
       identity.findReplicaIndex(ownKey.getVerifyingKey()).ifPresent(readableReplicas::remove);
     }
     return new BoardConnection(
-        manifest,
-        replicas,
-        BoardSource.fromRemoteCopies(readableReplicas, identity.getFaultCount()));
+        manifest, replicas, BoardSource.fromCopies(readableReplicas, identity.getFaultCount()));
   }
 
   /** Connects to public listeners, which accept no uploads. */
   public static BoardConnection connectPublic(
       Vertx vertx, Manifest manifest, List<URI> replicaUrls) {
     List<HttpCopy> replicas = HttpCopy.openUrls(vertx, replicaUrls);
-    return new BoardConnection(manifest, replicas, BoardSource.fromRemoteCopies(replicas, 0));
+    return new BoardConnection(manifest, replicas, BoardSource.fromCopies(replicas));
   }
 
   public BoardSource getSource() {

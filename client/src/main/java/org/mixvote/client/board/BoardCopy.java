@@ -1,16 +1,23 @@
 package org.mixvote.client.board;
 
+import io.vertx.core.Vertx;
 import java.io.IOException;
+import java.net.URI;
+import java.util.List;
 import org.mixvote.common.MalformedDataException;
 import org.mixvote.common.VerificationException;
 import org.mixvote.tlog.checkpoint.ForkException;
 
 /** One untrusted copy of a board's resources: a directory, a mirror or a replica. Thread-safe. */
-interface BoardCopy {
+public interface BoardCopy {
   /** Decodes and authenticates a resource. */
   @FunctionalInterface
   interface Decoder<T> {
     T decodeResource(byte[] bytes) throws IOException;
+  }
+
+  static List<BoardCopy> openUrls(Vertx vertx, List<URI> urls) {
+    return List.copyOf(HttpCopy.openUrls(vertx, urls));
   }
 
   /** Returns the file name or URL of {@code path}. */
@@ -18,6 +25,9 @@ interface BoardCopy {
 
   /** Returns the content at {@code path}, or throws an exception that names its location. */
   byte[] readBytes(String path, int maximumByteCount) throws IOException;
+
+  /** Releases the connections or files of this copy. */
+  default void close() {}
 
   default <T> T readResource(String path, int maximumByteCount, Decoder<T> decoder)
       throws IOException {

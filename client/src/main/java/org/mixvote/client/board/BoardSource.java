@@ -38,7 +38,7 @@ public final class BoardSource implements BlobReader, AutoCloseable {
   private static final int MAXIMUM_NETWORK_ATTEMPT_COUNT = 2;
 
   private final ServerPool<BoardCopy> copies;
-  private final List<HttpCopy> remoteCopies;
+  private final List<BoardCopy> members;
   private final Optional<Path> directory;
 
   private final Optional<BoardCopy> cache;
@@ -48,35 +48,37 @@ public final class BoardSource implements BlobReader, AutoCloseable {
 
   private BoardSource(
       ServerPool<BoardCopy> copies,
-      List<HttpCopy> remoteCopies,
+      List<BoardCopy> members,
       Optional<Path> directory,
       Optional<BoardCopy> cache,
       int faultCount) {
     this.faultCount = faultCount;
     this.copies = copies;
-    this.remoteCopies = remoteCopies;
+    this.members = members;
     this.directory = directory;
     this.cache = cache;
   }
 
   public static BoardSource openDirectory(Path directory) {
-    return new BoardSource(
-        new ServerPool<>(List.of(new DirectoryCopy(directory))),
-        List.of(),
-        Optional.of(directory),
-        Optional.empty(),
-        0);
+    return fromCopies(List.of(new DirectoryCopy(directory)));
   }
 
   public static BoardSource openUrls(Vertx vertx, List<URI> urls) {
-    return fromRemoteCopies(HttpCopy.openUrls(vertx, urls), 0);
+    return fromCopies(BoardCopy.openUrls(vertx, urls));
   }
 
-  static BoardSource fromRemoteCopies(List<HttpCopy> copies, int faultCount) {
+  public static BoardSource fromCopies(List<? extends BoardCopy> copies) {
+    return fromCopies(copies, 0);
+  }
+
+  static BoardSource fromCopies(List<? extends BoardCopy> copies, int faultCount) {
+    List<BoardCopy> members = List.copyOf(copies);
     return new BoardSource(
-        new ServerPool<>(List.copyOf(copies)),
-        copies,
-        Optional.empty(),
+        new ServerPool<>(members),
+        members,
+        members.size() == 1 && members.getFirst() instanceof DirectoryCopy(Path directory)
+            ? Optional.of(directory)
+            : Optional.empty(),
         Optional.empty(),
         faultCount);
   }
@@ -87,11 +89,7 @@ public final class BoardSource implements BlobReader, AutoCloseable {
    */
   public BoardSource withCache(Path cacheDirectory) {
     return new BoardSource(
-        copies,
-        remoteCopies,
-        directory,
-        Optional.of(new DirectoryCopy(cacheDirectory)),
-        faultCount);
+        copies, members, directory, Optional.of(new DirectoryCopy(cacheDirectory)), faultCount);
   }
 
   /** Returns the archive directory, if this source is one. */
@@ -173,7 +171,7 @@ public final class BoardSource implements BlobReader, AutoCloseable {
 
   @Override
   public void close() {
-    remoteCopies.forEach(HttpCopy::close);
+    members.forEach(BoardCopy::close);
   }
 
   ServerPool<BoardCopy> getCopies() {
@@ -205,7 +203,8 @@ public final class BoardSource implements BlobReader, AutoCloseable {
       } catch (IOException exception) {
         if (isOverloaded(exception) && attemptCount < MAXIMUM_OVERLOAD_ATTEMPT_COUNT) {
           Futures.sleep(HttpStatusException.RETRY_AFTER);
-        } else if (remoteCopies.isEmpty() || attemptCount >= MAXIMUM_NETWORK_ATTEMPT_COUNT) {
+        } else if (members.stream().noneMatch(HttpCopy.class::isInstance)
+            || attemptCount >= MAXIMUM_NETWORK_ATTEMPT_COUNT) {
           throw exception;
         }
       }

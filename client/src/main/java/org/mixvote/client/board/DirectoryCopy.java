@@ -5,7 +5,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 
 /** A board in an archive directory. */
-record DirectoryCopy(Path directory) implements BoardCopy {
+public record DirectoryCopy(Path directory) implements BoardCopy {
   @Override
   public String getLocation(String path) {
     return directory.resolve(path).toString();

@@ -46,7 +46,8 @@ record HttpCopy(HttpEndpoint endpoint) implements BoardCopy {
     return awaitBody(path, endpoint.post("/" + path, body, maximumResponseByteCount, timeout));
   }
 
-  void close() {
+  @Override
+  public void close() {
     endpoint.close();
   }
 

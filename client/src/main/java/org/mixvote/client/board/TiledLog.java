@@ -7,11 +7,14 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Function;
 import org.mixvote.common.Hash;
 import org.mixvote.tlog.checkpoint.CertifiedCheckpoint;
 import org.mixvote.tlog.checkpoint.ForkException;
+import org.mixvote.tlog.checkpoint.Receipt;
 import org.mixvote.tlog.merkle.MerkleHash;
 import org.mixvote.tlog.merkle.MerkleProofs;
+import org.mixvote.tlog.merkle.NodeReader;
 import org.mixvote.tlog.tile.EntryBundle;
 import org.mixvote.tlog.tile.Tile;
 
@@ -129,9 +132,23 @@ public final class TiledLog {
 
   /** Returns the root of the first {@code size} entries. */
   public Hash computeRoot(long size) throws IOException {
+    return callWithNodes(nodes -> MerkleProofs.computeRoot(nodes, size));
+  }
+
+  /** Returns the entry at {@code index} with its inclusion proof. */
+  public Receipt buildReceipt(long index) throws IOException {
+    long logSize = checkpoint.getSize();
+    return new Receipt(
+        readBundle(Tile.of(0, index / Tile.FULL_WIDTH, logSize))
+            .get((int) (index % Tile.FULL_WIDTH)),
+        index,
+        callWithNodes(nodes -> MerkleProofs.buildInclusionProof(nodes, index, logSize)),
+        checkpoint);
+  }
+
+  private <T> T callWithNodes(Function<NodeReader, T> function) throws IOException {
     try {
-      return MerkleProofs.computeRoot(
-          Tile.createNodeReader(checkpoint.getSize(), this::readHashes), size);
+      return function.apply(Tile.createNodeReader(checkpoint.getSize(), this::readHashes));
     } catch (UncheckedIOException exception) {
       throw exception.getCause();
     }

@@ -19,7 +19,7 @@ public final class TrackingCode {
     this.symbols = symbols;
   }
 
-  static TrackingCode of(long logIndex, Hash ballotHash) {
+  public static TrackingCode of(long logIndex, Hash ballotHash) {
     return new TrackingCode(
         HexFormat.of().withUpperCase().toHexDigits(logIndex, INDEX_LENGTH)
             + TypedCode.encodePrefix(ballotHash.toBytes(), HASH_PREFIX_LENGTH));

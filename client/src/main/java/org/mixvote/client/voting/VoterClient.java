@@ -107,20 +107,17 @@ public final class VoterClient implements AutoCloseable {
    * Reads a credential; fails the check {@code voter.not_on_roll} for an index outside the roll.
    */
   public CompletableFuture<CredentialView> fetchCredential(int rollIndex, Duration timeout) {
-    if (rollIndex < 0 || rollIndex >= manifest.getRollSize()) {
-      return CompletableFuture.failedFuture(
-          new VerificationException(
-              "voter.not_on_roll",
-              "roll index %s is outside the roll of size %s"
-                  .formatted(rollIndex, manifest.getRollSize())));
+    try {
+      CredentialView.requireRollIndex(manifest, rollIndex);
+    } catch (VerificationException exception) {
+      return CompletableFuture.failedFuture(exception);
     }
     return queries
         .lookUpCredentials(rollIndex, 1, Optional.empty(), timeout)
         .thenApply(
             agreed -> {
               agreed.requireConsistentLog();
-              CredentialStatement statement = (CredentialStatement) agreed.getStatement();
-              return new CredentialView(statement.pollState(), statement.credentials().getFirst());
+              return CredentialView.of((CredentialStatement) agreed.getStatement());
             });
   }
 

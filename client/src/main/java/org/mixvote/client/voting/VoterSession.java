@@ -3,7 +3,6 @@ package org.mixvote.client.voting;
 import java.io.IOException;
 import java.io.InterruptedIOException;
 import java.time.Duration;
-import java.util.Arrays;
 import java.util.Collections;
 import java.util.HashSet;
 import java.util.List;
@@ -24,9 +23,6 @@ import org.mixvote.transport.Futures;
 /** Builds and casts the ballots of one credential. Its methods block; it is not thread-safe. */
 public final class VoterSession {
   private static final Duration FORK_CHECK_TIMEOUT = Duration.ofSeconds(3);
-
-  /** The credential's current ballot, if it has one, and the state of the polls at that moment. */
-  public record CurrentBallot(PollState pollState, Optional<BallotReceipt> receipt) {}
 
   private final VoterClient client;
   private final int rollIndex;
@@ -69,28 +65,6 @@ public final class VoterSession {
     return outcome;
   }
 
-  /**
-   * Looks up the current ballot and its receipt, in any stage of the polls.
-   *
-   * @throws VerificationException {@code voter.not_on_roll} or {@code receipt.absent}
-   */
-  public CurrentBallot findCurrentBallot(Duration timeout) throws IOException {
-    CredentialView view = Futures.await(client.fetchCredential(rollIndex, timeout));
-    requireOwnCredential(view);
-    Optional<Hash> ballotHash = getCurrentBallotHash(view);
-    if (ballotHash.isEmpty()) {
-      return new CurrentBallot(view.pollState(), Optional.empty());
-    }
-    Optional<BallotReceipt> receipt = Futures.await(client.findBallot(ballotHash.get(), timeout));
-    if (receipt.isEmpty()) {
-      throw new VerificationException(
-          "receipt.absent",
-          "the board names ballot %s as current, but denies having it".formatted(ballotHash.get()));
-    }
-    receipt.get().requireRollIndex(rollIndex);
-    return new CurrentBallot(view.pollState(), receipt);
-  }
-
   private CastOutcome sendBallot(Ballot ballot, Duration timeout, PendingBallotStore store)
       throws IOException {
     store.saveBallot(ballot);
@@ -125,18 +99,8 @@ public final class VoterSession {
         .sign(rollIndex, key, getCurrentBallotHash(view));
   }
 
-  private void requireOwnCredential(CredentialView view) {
-    if (!Arrays.equals(view.credential().getPublicKeyBytes(), key.getPublicKeyBytes())) {
-      throw new VerificationException(
-          "voter.not_on_roll",
-          "the codes do not belong to roll index "
-              + rollIndex
-              + " of this election, or were replaced by reissued ones");
-    }
-  }
-
   private void requireEligibility(CredentialView view) {
-    requireOwnCredential(view);
+    view.requireKey(rollIndex, key);
     if (view.pollState().hasClosed()) {
       throw new VerificationException("voter.polls_closed", "polls have closed");
     } else if (view.pollState().stage() == PollState.Stage.SUSPENDED) {

@@ -11,6 +11,7 @@ import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
+import org.mixvote.client.receipt.ReplicaLookup;
 import org.mixvote.common.Hash;
 import org.mixvote.crypto.ballot.Ballot;
 import org.mixvote.election.entry.BallotEntry;
@@ -91,22 +92,22 @@ class VoterSessionTest {
 
   @Test
   void findsTheCurrentBallotBeforeAndAfterTheClose() throws IOException {
-    assertThat(session.findCurrentBallot(TIMEOUT).receipt()).isEmpty();
+    ReplicaLookup lookup = new ReplicaLookup(client, TIMEOUT);
+    assertThat(lookup.findCurrentBallot(0, ELECTION.getCredential(0)).receipt()).isEmpty();
     MockReplicas.saveBallot(client, replicas.createBallot(0));
     BallotReceipt revote = MockReplicas.saveBallot(client, replicas.createBallot(0));
-    assertThat(session.findCurrentBallot(TIMEOUT).receipt())
+    assertThat(lookup.findCurrentBallot(0, ELECTION.getCredential(0)).receipt())
         .map(BallotReceipt::getBallotHash)
         .contains(revote.getBallotHash());
 
     replicas.getLog().updateDriver(ElectionDriver::closePolls);
 
-    VoterSession.CurrentBallot current = session.findCurrentBallot(TIMEOUT);
+    var current = lookup.findCurrentBallot(0, ELECTION.getCredential(0));
     assertThat(current.pollState().hasClosed()).isTrue();
     assertThat(current.receipt())
         .map(BallotReceipt::getBallotHash)
         .contains(revote.getBallotHash());
-    assertThatThrownBy(
-            () -> new VoterSession(client, 0, ELECTION.getCredential(1)).findCurrentBallot(TIMEOUT))
+    assertThatThrownBy(() -> lookup.findCurrentBallot(0, ELECTION.getCredential(1)))
         .hasMessageStartingWith("voter.not_on_roll");
   }
 

@@ -1,0 +1,89 @@
+package org.mixvote.node.directory;
+
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Map;
+import org.mixvote.board.storage.ReadOnlyLog;
+import org.mixvote.client.board.BoardCopy;
+import org.mixvote.client.board.DirectoryCopy;
+import org.mixvote.election.manifest.Manifest;
+import org.mixvote.replica.Replica;
+import org.mixvote.tlog.BoardPaths;
+import org.mixvote.tlog.checkpoint.CertifiedCheckpoint;
+import org.mixvote.tlog.tile.Tile;
+
+/**
+ * The board in a replica's data directory or backup, at its last certified checkpoint. Read-only.
+ */
+public final class StoredBoardCopy implements BoardCopy {
+  private final Path directory;
+  private final Manifest manifest;
+  private final ReadOnlyLog log;
+  private final BoardCopy blobs;
+
+  private StoredBoardCopy(Path directory, Manifest manifest, ReadOnlyLog log) {
+    this.directory = directory;
+    this.manifest = manifest;
+    this.log = log;
+    this.blobs = new DirectoryCopy(Replica.getBlobDirectory(directory));
+  }
+
+  /** Opens {@code directory}: an archive, or a replica's data directory or backup. */
+  public static BoardCopy openDirectory(Path directory) throws IOException {
+    if (!Files.isDirectory(directory.resolve(PinnedNode.DIRECTORY_NAME))) {
+      return new DirectoryCopy(directory);
+    }
+    PinnedNode node = PinnedNode.read(directory);
+    if (node.toTrustee().isMixer()) {
+      throw new IOException(
+          "%s belongs to %s, and only replicas store the board"
+              .formatted(directory, node.toTrustee()));
+    }
+    return new StoredBoardCopy(
+        directory,
+        node.toSettings(directory, Map.of()).readManifest(),
+        ReadOnlyLog.open(Replica.getBoardDirectory(directory)));
+  }
+
+  @Override
+  public String getLocation(String path) {
+    return path + " in " + directory;
+  }
+
+  @Override
+  public byte[] readBytes(String path, int maximumByteCount) throws IOException {
+    if (path.startsWith(BoardPaths.BLOB_PREFIX)) {
+      return blobs.readBytes(path.substring(BoardPaths.BLOB_PREFIX.length()), maximumByteCount);
+    }
+    return switch (path) {
+      case BoardPaths.MANIFEST -> manifest.toBytes();
+      case BoardPaths.CHECKPOINT -> requireCheckpoint().toNote(manifest.getLogIdentity());
+      default -> readTile(path);
+    };
+  }
+
+  @Override
+  public void close() {
+    log.close();
+  }
+
+  private byte[] readTile(String path) throws IOException {
+    long certifiedSize = requireCheckpoint().getSize();
+    if (!Tile.parsePath(path).isWithin(certifiedSize)) {
+      throw new IOException(
+          "%s: the certified log has only %s entries".formatted(getLocation(path), certifiedSize));
+    }
+    try {
+      return log.readTile(path);
+    } catch (UncheckedIOException exception) {
+      throw new IOException(getLocation(path) + ": " + exception.getMessage(), exception);
+    }
+  }
+
+  private CertifiedCheckpoint requireCheckpoint() throws IOException {
+    return log.getCertifiedCheckpoint()
+        .orElseThrow(() -> new IOException(directory + " holds no certified checkpoint"));
+  }
+}
