@@ -16,6 +16,7 @@ import java.util.function.BooleanSupplier;
 import org.mixvote.board.state.BoardTimeouts;
 import org.mixvote.board.state.Entry;
 import org.mixvote.board.state.Participation;
+import org.mixvote.board.state.StateMachine;
 import org.mixvote.board.testing.ReplicaKeys;
 import org.mixvote.board.testing.WriteOnceStateMachine;
 import org.mixvote.tlog.LogIdentity;
@@ -72,17 +73,25 @@ final class BoardCluster implements AutoCloseable {
 
   void startReplica(int index) throws IOException {
     stateMachines.put(index, new WriteOnceStateMachine());
+    boards.put(index, openBoard(index, getDirectory(index), addresses.get(index), stateMachines.get(index)));
+  }
+
+  /** Starts a second process with the key of {@code index}, on another port and an empty disk. */
+  Board startTwin(int index) throws IOException {
+    return openBoard(index, rootDirectory.resolve("twin"), InetSocketAddress.createUnresolved(addresses.get(index).getHostString(), 0), new WriteOnceStateMachine());
+  }
+
+  private Board openBoard(int index, Path directory, InetSocketAddress address, StateMachine stateMachine) throws IOException {
     BoardOptions options =
         new BoardOptions(
-            getDirectory(index),
+            directory,
             getIdentity(),
             index,
             keys.getKey(index),
             TIMEOUTS,
             Clock.systemUTC(),
-            addresses.get(index),
-            addresses::get);
-    boards.put(index, Board.open(options, stateMachines.get(index)));
+address,            addresses::get);
+    return Board.open(options, stateMachine);
   }
 
   void startStoppedReplicas() throws IOException {

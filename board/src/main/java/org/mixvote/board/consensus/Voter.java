@@ -90,7 +90,7 @@ final class Voter {
     Vote vote = context.signVote(statement);
     voteRecord = baseRecord.withVote(vote);
     context.getStore().writeVoteRecord(voteRecord);
-    context.getStore().sync();
+    context.syncStore();
     sendVote(vote);
     messages.addValidMessage(attachPreparedBlock(vote));
     context.scheduleImmediateStep();

@@ -5,6 +5,7 @@ import org.mixvote.board.consensus.Consensus;
 import org.mixvote.board.environment.PeerTable;
 import org.mixvote.board.environment.ReplicaContext;
 import org.mixvote.board.environment.ReplicaHost;
+import org.mixvote.board.health.PeerProber;
 import org.mixvote.board.ledger.CheckpointCertifier;
 import org.mixvote.board.ledger.Ledger;
 import org.mixvote.board.mempool.ForwardReceiver;
@@ -23,6 +24,7 @@ import org.mixvote.board.message.JoinReply;
 import org.mixvote.board.message.JoinRequest;
 import org.mixvote.board.message.Message;
 import org.mixvote.board.message.Preview;
+import org.mixvote.board.message.Probe;
 import org.mixvote.board.recovery.BlockFetcher;
 import org.mixvote.board.recovery.BlockServer;
 import org.mixvote.board.recovery.NonceRateLimiter;
@@ -43,6 +45,7 @@ public final class ReplicaCore {
   private final ReplicaContext context;
   private final Ledger ledger;
   private final PeerTable peers;
+  private final PeerProber prober;
   private final Mempool mempool;
   private final Submissions submissions;
   private final ForwardSender forwardSender;
@@ -64,6 +67,7 @@ public final class ReplicaCore {
     StateMachine stateMachine = new NonceRateLimiter(context, application);
     ledger = Ledger.load(context, stateMachine);
     peers = new PeerTable(context);
+    prober = new PeerProber(context, peers, nonce);
     mempool = new Mempool(context);
     submissions = new Submissions(context, stateMachine, ledger, mempool);
     forwardSender = new ForwardSender(context, mempool);
@@ -96,6 +100,7 @@ public final class ReplicaCore {
       case BlockResponse response -> blockFetcher.onResponse(peerIndex, response);
       case JoinRequest request -> rejoin.onRequest(peerIndex, request);
       case JoinReply reply -> rejoin.onReply(peerIndex, reply);
+ case Probe probe -> prober.onProbe(peerIndex, probe);
     }
   }
 
@@ -133,6 +138,7 @@ public final class ReplicaCore {
     rejoin.runStep();
     boolean isVoting = rejoin.getParticipation() == Participation.VOTING;
     certifier.runStep(isVoting);
+ prober.runStep(rejoin.getParticipation());
     submissions.resolveCertified(certifier.getCertifiedSize());
     if (consensus.findDecidedBlock().isPresent()) {
       context.scheduleImmediateStep();
@@ -167,7 +173,7 @@ public final class ReplicaCore {
         certifier.getCertifiedSize(),
         ledger.getLastTickMillis(),
         mempool.getEntryCount(),
-        peers.getStatuses());
+        rejoin.isDiskIntact(), context.getFsyncMillis(), prober.isSlow(), prober.getStatuses());
   }
 
   private void appendBlocks(List<CertifiedBlock> blocks) {

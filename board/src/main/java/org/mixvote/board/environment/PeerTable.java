@@ -12,7 +12,6 @@ import org.mixvote.board.message.PreparedRoundChange;
 import org.mixvote.board.message.Vote;
 import org.mixvote.board.message.VotePhase;
 import org.mixvote.board.message.VoteStatement;
-import org.mixvote.board.state.BoardStatus;
 
 /**
  * What each peer has said about itself. It guides timers and requests; safety never relies on it.
@@ -20,6 +19,7 @@ import org.mixvote.board.state.BoardStatus;
 public final class PeerTable {
   private static final class Peer {
     long height;
+    long invalidEntryCount;
     boolean isVoting;
     long lastMessageMillis = ReplicaContext.DISTANT_PAST_MILLIS;
     @Nullable Vote newestVote;
@@ -89,11 +89,8 @@ public final class PeerTable {
     return Optional.ofNullable(peers.get(peerIndex).newestVote);
   }
 
-  public List<BoardStatus.PeerStatus> getStatuses() {
-    return IntStream.range(0, peers.size())
-        .filter(index -> index != context.getReplicaIndex())
-        .mapToObj(index -> new BoardStatus.PeerStatus(index, isReachable(index), getHeight(index)))
-        .toList();
+  public long getInvalidEntryCount(int peerIndex) {
+    return peers.get(peerIndex).invalidEntryCount;
   }
 
   private boolean hasVotingQuorum() {

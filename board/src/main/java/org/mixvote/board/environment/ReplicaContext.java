@@ -20,6 +20,7 @@ public final class ReplicaContext {
   private final ReplicaHost host;
   private final Authenticator authenticator;
   private final BoardStore store;
+  private final MovingMedian fsyncMillis = new MovingMedian();
   private long nextDeadlineMillis = Long.MAX_VALUE;
 
   public ReplicaContext(
@@ -64,6 +65,18 @@ public final class ReplicaContext {
 
   public BoardStore getStore() {
     return store;
+  }
+
+  /** Calls {@link BoardStore#sync}, and measures its duration. */
+  public void syncStore() {
+    long startMillis = getNowMillis();
+    store.sync();
+    fsyncMillis.addSample(getNowMillis() - startMillis);
+  }
+
+  /** Returns the median duration of recent fsyncs. */
+  public long getFsyncMillis() {
+    return fsyncMillis.getValue();
   }
 
   /** Returns an immutable list with one new element for each replica. */

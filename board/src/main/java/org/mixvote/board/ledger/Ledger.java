@@ -42,7 +42,7 @@ public final class Ledger {
       context.getStore().truncateBlocks(ledger.height, damage);
     }
     // Writes can outlive a process without an fsync, and this replica is about to rely on them.
-    context.getStore().sync();
+    context.syncStore();
     return ledger;
   }
 
@@ -66,7 +66,7 @@ public final class Ledger {
       context.getStore().appendBlock(decided);
     }
     // The commit point: after a crash from here on, load() replays these blocks.
-    context.getStore().sync();
+    context.syncStore();
     for (CertifiedBlock decided : blocks) {
       stateMachine.apply(getSize(), decided.block().getEntries());
       advanceHead(decided.block());

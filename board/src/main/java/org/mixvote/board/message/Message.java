@@ -11,7 +11,8 @@ public sealed interface Message
         BlockRequest,
         BlockResponse,
         JoinRequest,
-        JoinReply {
+        JoinReply,
+ Probe {
   /** Writes the fields, without the version and type that {@link MessageCodec} adds. */
   void encode(ByteWriter writer);
 }

@@ -9,6 +9,7 @@ import io.vertx.core.net.TCPSSLOptions;
 import java.io.IOException;
 import java.net.ConnectException;
 import java.net.InetSocketAddress;
+import java.util.List;
 import java.util.Map;
 import java.util.OptionalInt;
 import java.util.concurrent.ConcurrentHashMap;
@@ -41,6 +42,7 @@ public final class PeerLinks implements AutoCloseable {
   private final ReplicaSettings settings;
   private final PeerListener listener;
   private final Map<Integer, Link> linksByPeer = new ConcurrentHashMap<>();
+  private final Map<Integer, List<String>> recentAddresses = new ConcurrentHashMap<>();
   private volatile boolean isClosed;
 
   public PeerLinks(ReplicaSettings settings, PeerListener listener) {
@@ -96,6 +98,11 @@ public final class PeerLinks implements AutoCloseable {
     linksByPeer.values().forEach(link -> link.writeMessage(message));
   }
 
+  /** Returns the remote addresses of the last two connections to a peer, oldest first. */
+  public List<String> getRecentAddresses(int peerIndex) {
+    return recentAddresses.getOrDefault(peerIndex, List.of());
+  }
+
   @Override
   public void close() throws IOException {
     isClosed = true;
@@ -123,6 +130,8 @@ public final class PeerLinks implements AutoCloseable {
   }
 
   private void attachSocket(int peerIndex, NetSocket socket, Runnable closeListener) {
+    recentAddresses.merge(
+        peerIndex, List.of(String.valueOf(socket.remoteAddress())), (earlier, newest) -> List.of(earlier.getLast(), newest.getLast()));
     Link link = new Link(socket);
     LinkCodec codec = new LinkCodec();
     FrameDecoder decoder =

@@ -108,6 +108,10 @@ public final class Rejoin {
     }
   }
 
+  public boolean isDiskIntact() {
+    return diskStatus.isIntact();
+  }
+
   public void onPeerConnected(int peerIndex) {
     sendRequest(peerIndex);
   }
@@ -193,7 +197,7 @@ public final class Rejoin {
 
   private void saveDiskStatus(DiskStatus status) {
     context.getStore().writeDiskStatus(status);
-    context.getStore().sync();
+    context.syncStore();
     diskStatus = status;
   }
 }

@@ -44,6 +44,7 @@ public final class ReplicaRuntime {
   private final PeerLinks links;
   private final SystemHost host;
   private final ReplicaCore core;
+  private final StatusLogger statusLogger;
   private volatile Snapshot snapshot;
 
   /** Takes ownership of {@code store}, and replays it into {@code stateMachine}. */
@@ -75,6 +76,7 @@ public final class ReplicaRuntime {
       throw exception;
     }
     snapshot = new Snapshot(core.getStatus(), host.getMonotonicMillis());
+    statusLogger = new StatusLogger(settings.replicaIndex(), snapshot.status(), links::getRecentAddresses, (level, line) -> LOGGER.atLevel(level).log(line));
   }
 
   /** Starts the links and the thread. After a failure the runtime is closed. */
@@ -142,19 +144,9 @@ public final class ReplicaRuntime {
   }
 
   private void publishStatus() {
-    BoardStatus previous = snapshot.status();
-    BoardStatus status = core.getStatus();
-    snapshot = new Snapshot(status, host.getMonotonicMillis());
-    if (status.participation() != previous.participation()
-        || status.leaderIndex() != previous.leaderIndex()) {
-      LOGGER.info(
-          "Replica {} is {} at height {}, round {}; the leader is replica {}",
-          settings.replicaIndex(),
-          status.participation(),
-          status.height(),
-          status.round(),
-          status.leaderIndex());
-    }
+    Snapshot current = new Snapshot(core.getStatus(), host.getMonotonicMillis());
+    snapshot = current;
+    statusLogger.logChanges(current.status(), current.monotonicMillis());
   }
 
   private void terminate(Optional<Throwable> failure) {

@@ -1,6 +1,8 @@
 package org.mixvote.board.state;
 
 import java.util.List;
+import java.util.Optional;
+import java.util.OptionalLong;
 
 /**
  * A snapshot of one replica.
@@ -8,6 +10,9 @@ import java.util.List;
  * @param isReady whether the replica has caught up and has a recent certified tick
  * @param height the number of decided blocks
  * @param leaderIndex the leader of {@code round} at {@code height}
+ * @param isDiskIntact false while the disk may lack votes that the replica has sent
+ * @param fsyncMillis the median duration of recent fsyncs
+ * @param isSlow whether a quorum of other replicas would serve a client far sooner
  */
 public record BoardStatus(
     Participation participation,
@@ -19,9 +24,35 @@ public record BoardStatus(
     long certifiedSize,
     long lastTickMillis,
     int pendingEntryCount,
+    boolean isDiskIntact,
+    long fsyncMillis,
+    boolean isSlow,
     List<PeerStatus> peers) {
-  /** Another replica, with the height that it last claimed. */
-  public record PeerStatus(int replicaIndex, boolean isReachable, long height) {}
+  /**
+   * Another replica, as it describes itself. An empty value has not been measured recently.
+   *
+   * @param participation empty if the peer is unreachable
+   * @param roundTripMillis includes the waits for both consensus threads
+   * @param clockOffsetMillis the peer's clock minus this replica's
+   * @param isSlow whether its disk or links are far slower than those of a quorum
+   * @param duplicateKeyCount rises while two processes with its key displace each other
+   * @param invalidEntryCount the entries that it forwarded although they can never be valid
+   */
+  public record PeerStatus(
+      int replicaIndex,
+      boolean isReachable,
+      long height,
+      Optional<Participation> participation,
+      OptionalLong roundTripMillis,
+      OptionalLong clockOffsetMillis,
+      OptionalLong fsyncMillis,
+      boolean isSlow,
+      long duplicateKeyCount,
+      long invalidEntryCount) {
+    public boolean canVote() {
+      return participation.equals(Optional.of(Participation.VOTING));
+    }
+  }
 
   public BoardStatus {
     peers = List.copyOf(peers);
@@ -38,6 +69,7 @@ public record BoardStatus(
         certifiedSize,
         lastTickMillis,
         pendingEntryCount,
+isDiskIntact, fsyncMillis, isSlow,
         peers);
   }
 }

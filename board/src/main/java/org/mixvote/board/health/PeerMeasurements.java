@@ -1,0 +1,95 @@
+package org.mixvote.board.health;
+
+import java.util.LinkedHashSet;
+import java.util.Optional;
+import java.util.OptionalLong;
+import java.util.SequencedSet;
+import org.mixvote.board.environment.MovingMedian;
+import org.mixvote.board.environment.ReplicaContext;
+import org.mixvote.board.message.Probe;
+import org.mixvote.common.Hash;
+
+/** What the probes of one peer show. A Byzantine peer can choose every value. */
+final class PeerMeasurements {
+  private static final int REPLACED_NONCE_COUNT = 4;
+
+  private final ReplicaContext context;
+  private final MovingMedian roundTripMillis = new MovingMedian();
+  private final MovingMedian clockOffsetMillis = new MovingMedian();
+  private final SequencedSet<Hash> replacedNonces = new LinkedHashSet<>();
+  private Optional<Probe> lastProbe = Optional.empty();
+  private long arrivalMillis = ReplicaContext.DISTANT_PAST_MILLIS;
+  private long echoedMillis = ReplicaContext.DISTANT_PAST_MILLIS;
+  private long sampleMillis = ReplicaContext.DISTANT_PAST_MILLIS;
+  private long duplicateKeyCount;
+
+  PeerMeasurements(ReplicaContext context) {
+    this.context = context;
+  }
+
+  void recordProbe(Probe probe) {
+    lastProbe.ifPresent(previous -> compareNonces(previous.startNonce(), probe.startNonce()));
+    lastProbe = Optional.of(probe);
+    arrivalMillis = context.getNowMillis();
+    probe.echo().ifPresent(echo -> recordEcho(echo, probe.wallTimeMillis()));
+  }
+
+  Optional<Probe> findRecentProbe() {
+    return isRecent(arrivalMillis) ? lastProbe : Optional.empty();
+  }
+
+  Optional<Probe.Echo> createEcho() {
+    int holdMillis = Math.clamp(context.getNowMillis() - arrivalMillis, 0, Integer.MAX_VALUE);
+    return findRecentProbe().map(probe -> new Probe.Echo(probe.sendMillis(), holdMillis));
+  }
+
+  OptionalLong findRoundTripMillis() {
+    return findIfRecent(roundTripMillis);
+  }
+
+  OptionalLong findClockOffsetMillis() {
+    return findIfRecent(clockOffsetMillis);
+  }
+
+  OptionalLong findFsyncMillis() {
+    return findRecentProbe().map(probe -> OptionalLong.of(probe.fsyncMillis())).orElseGet(OptionalLong::empty);
+  }
+
+  long getDuplicateKeyCount() {
+    return duplicateKeyCount;
+  }
+
+  /** A restart changes the nonce too, but the process that it replaces never returns. */
+  private void compareNonces(Hash previous, Hash current) {
+    if (!previous.equals(current)) {
+      if (replacedNonces.remove(current)) {
+        duplicateKeyCount++;
+      }
+      replacedNonces.add(previous);
+      if (replacedNonces.size() > REPLACED_NONCE_COUNT) {
+        replacedNonces.removeFirst();
+      }
+    }
+  }
+
+  /** Ignores a repeated echo, and one of a time that this process has not reached. */
+  private void recordEcho(Probe.Echo echo, long peerTimeMillis) {
+    if (echo.sendMillis() > echoedMillis && echo.sendMillis() <= arrivalMillis) {
+      // Rounding to milliseconds can make a fast round trip negative.
+      long durationMillis = Math.max(0, arrivalMillis - echo.holdMillis() - echo.sendMillis());
+      roundTripMillis.addSample(durationMillis);
+      clockOffsetMillis.addSample(
+          peerTimeMillis - context.getHost().getWallTimeMillis() + durationMillis / 2);
+      echoedMillis = echo.sendMillis();
+      sampleMillis = arrivalMillis;
+    }
+  }
+
+  private OptionalLong findIfRecent(MovingMedian median) {
+    return isRecent(sampleMillis) ? OptionalLong.of(median.getValue()) : OptionalLong.empty();
+  }
+
+  private boolean isRecent(long timeMillis) {
+    return context.getNowMillis() - timeMillis <= context.getTimeouts().getStalenessMillis();
+  }
+}
