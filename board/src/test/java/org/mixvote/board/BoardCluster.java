@@ -73,15 +73,23 @@ final class BoardCluster implements AutoCloseable {
 
   void startReplica(int index) throws IOException {
     stateMachines.put(index, new WriteOnceStateMachine());
-    boards.put(index, openBoard(index, getDirectory(index), addresses.get(index), stateMachines.get(index)));
+    boards.put(
+        index,
+        openBoard(index, getDirectory(index), addresses.get(index), stateMachines.get(index)));
   }
 
   /** Starts a second process with the key of {@code index}, on another port and an empty disk. */
   Board startTwin(int index) throws IOException {
-    return openBoard(index, rootDirectory.resolve("twin"), InetSocketAddress.createUnresolved(addresses.get(index).getHostString(), 0), new WriteOnceStateMachine());
+    return openBoard(
+        index,
+        rootDirectory.resolve("twin"),
+        InetSocketAddress.createUnresolved(addresses.get(index).getHostString(), 0),
+        new WriteOnceStateMachine());
   }
 
-  private Board openBoard(int index, Path directory, InetSocketAddress address, StateMachine stateMachine) throws IOException {
+  private Board openBoard(
+      int index, Path directory, InetSocketAddress address, StateMachine stateMachine)
+      throws IOException {
     BoardOptions options =
         new BoardOptions(
             directory,
@@ -90,7 +98,8 @@ final class BoardCluster implements AutoCloseable {
             keys.getKey(index),
             TIMEOUTS,
             Clock.systemUTC(),
-address,            addresses::get);
+            address,
+            addresses::get);
     return Board.open(options, stateMachine);
   }
 

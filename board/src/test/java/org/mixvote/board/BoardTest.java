@@ -177,13 +177,15 @@ class BoardTest {
 
   @Test
   void peerCountsAKeyThatRunsTwice() throws IOException {
-    try (BoardCluster cluster = new BoardCluster(directory, 4); Board _ = cluster.startTwin(1)) {
+    try (BoardCluster cluster = new BoardCluster(directory, 4);
+        Board _ = cluster.startTwin(1)) {
       cluster.startReplica(0);
       cluster.startReplica(1);
 
       waitUntil(() -> cluster.getBoard(0).getStatus().peers().getFirst().duplicateKeyCount() > 0);
 
-      assertThat(cluster.getBoard(1).getStatus().peers()).allMatch(peer -> peer.duplicateKeyCount() == 0);
+      assertThat(cluster.getBoard(1).getStatus().peers())
+          .allMatch(peer -> peer.duplicateKeyCount() == 0);
     }
   }
 

@@ -110,9 +110,21 @@ public final class DurableFiles {
     }
   }
 
+  /**
+   * Returns {@code failure} with {@code path} in its message. The JDK names the path only if
+   * opening fails, not if a write finds the disk full.
+   */
+  public static IOException attachPath(Path path, IOException failure) {
+    return failure.getClass() == IOException.class
+        ? new IOException("cannot write %s: %s".formatted(path, failure.getMessage()), failure)
+        : failure;
+  }
+
   private static void syncPath(Path path) throws IOException {
     try (FileChannel channel = FileChannel.open(path, READ)) {
       channel.force(true);
+    } catch (IOException exception) {
+      throw attachPath(path, exception);
     }
   }
 
@@ -123,6 +135,8 @@ public final class DurableFiles {
       content.writeTo(output);
       output.flush();
       channel.force(true);
+    } catch (IOException exception) {
+      throw attachPath(file, exception);
     }
   }
 

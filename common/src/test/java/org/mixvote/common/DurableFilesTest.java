@@ -24,7 +24,8 @@ class DurableFilesTest {
           throw new IOException("disk full");
         };
 
-    assertThatThrownBy(() -> DurableFiles.writeFile(file, failingContent)).hasMessage("disk full");
+    assertThatThrownBy(() -> DurableFiles.writeFile(file, failingContent))
+        .hasMessageContainingAll(file.toString(), "disk full");
 
     assertThat(file).hasBinaryContent(new byte[] {1});
     assertThat(directory).isDirectoryNotContaining("glob:**.tmp");

@@ -1,6 +1,8 @@
 package org.mixvote.board.blob;
 
 import java.io.IOException;
+import java.nio.channels.ClosedChannelException;
+import java.nio.file.FileSystemException;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
@@ -21,8 +23,8 @@ import org.slf4j.LoggerFactory;
 /**
  * Stores each blob as a directory with its descriptor and one file for each chunk. Thread-safe.
  *
- * <p>A write is durable when it returns. Every read checks the hash, and deletes a damaged file so
- * that it counts as missing and can be replaced by a peer's copy.
+ * <p>A write is durable when it returns. Every read checks the hash, and deletes a damaged or
+ * unreadable file so that it counts as missing and can be replaced by a peer's copy.
  */
 public final class BlobStore {
   private static final Logger LOGGER = LoggerFactory.getLogger(BlobStore.class);
@@ -136,10 +138,15 @@ public final class BlobStore {
           return Optional.of(bytes);
         }
       }
+      LOGGER.warn("deleting {}, which does not match its hash", file);
     } catch (NoSuchFileException _) {
       return Optional.empty();
+    } catch (FileSystemException | ClosedChannelException exception) {
+      // A lack of descriptors or an interrupt must not cost an intact file.
+      throw exception;
+    } catch (IOException readFailure) {
+      LOGGER.warn("deleting {}, which cannot be read: {}", file, readFailure.getMessage());
     }
-    LOGGER.warn("deleting {}, which does not match its hash", file);
     Files.deleteIfExists(file);
     return Optional.empty();
   }

@@ -100,7 +100,7 @@ public final class ReplicaCore {
       case BlockResponse response -> blockFetcher.onResponse(peerIndex, response);
       case JoinRequest request -> rejoin.onRequest(peerIndex, request);
       case JoinReply reply -> rejoin.onReply(peerIndex, reply);
- case Probe probe -> prober.onProbe(peerIndex, probe);
+      case Probe probe -> prober.onProbe(peerIndex, probe);
     }
   }
 
@@ -138,7 +138,7 @@ public final class ReplicaCore {
     rejoin.runStep();
     boolean isVoting = rejoin.getParticipation() == Participation.VOTING;
     certifier.runStep(isVoting);
- prober.runStep(rejoin.getParticipation());
+    prober.runStep(rejoin.getParticipation());
     submissions.resolveCertified(certifier.getCertifiedSize());
     if (consensus.findDecidedBlock().isPresent()) {
       context.scheduleImmediateStep();
@@ -173,7 +173,10 @@ public final class ReplicaCore {
         certifier.getCertifiedSize(),
         ledger.getLastTickMillis(),
         mempool.getEntryCount(),
-        rejoin.isDiskIntact(), context.getFsyncMillis(), prober.isSlow(), prober.getStatuses());
+        rejoin.isDiskIntact(),
+        context.getFsyncMillis(),
+        prober.isSlow(),
+        prober.getStatuses());
   }
 
   private void appendBlocks(List<CertifiedBlock> blocks) {

@@ -12,6 +12,7 @@ import org.mixvote.common.Hash;
 /** What the probes of one peer show. A Byzantine peer can choose every value. */
 final class PeerMeasurements {
   private static final int REPLACED_NONCE_COUNT = 4;
+  private static final long DUPLICATE_KEY_TIMEOUT_MILLIS = 60_000;
 
   private final ReplicaContext context;
   private final MovingMedian roundTripMillis = new MovingMedian();
@@ -21,6 +22,7 @@ final class PeerMeasurements {
   private long arrivalMillis = ReplicaContext.DISTANT_PAST_MILLIS;
   private long echoedMillis = ReplicaContext.DISTANT_PAST_MILLIS;
   private long sampleMillis = ReplicaContext.DISTANT_PAST_MILLIS;
+  private long duplicateKeyMillis = ReplicaContext.DISTANT_PAST_MILLIS;
   private long duplicateKeyCount;
 
   PeerMeasurements(ReplicaContext context) {
@@ -52,7 +54,13 @@ final class PeerMeasurements {
   }
 
   OptionalLong findFsyncMillis() {
-    return findRecentProbe().map(probe -> OptionalLong.of(probe.fsyncMillis())).orElseGet(OptionalLong::empty);
+    return findRecentProbe()
+        .map(probe -> OptionalLong.of(probe.fsyncMillis()))
+        .orElseGet(OptionalLong::empty);
+  }
+
+  boolean hasDuplicateKey() {
+    return context.getNowMillis() - duplicateKeyMillis <= DUPLICATE_KEY_TIMEOUT_MILLIS;
   }
 
   long getDuplicateKeyCount() {
@@ -64,6 +72,7 @@ final class PeerMeasurements {
     if (!previous.equals(current)) {
       if (replacedNonces.remove(current)) {
         duplicateKeyCount++;
+        duplicateKeyMillis = context.getNowMillis();
       }
       replacedNonces.add(previous);
       if (replacedNonces.size() > REPLACED_NONCE_COUNT) {

@@ -74,6 +74,7 @@ public final class PeerProber {
         peer.findClockOffsetMillis(),
         peer.findFsyncMillis(),
         probe.isPresent() && probe.get().heightMillis() > slowHeightMillis,
+        peer.hasDuplicateKey(),
         peer.getDuplicateKeyCount(),
         peers.getInvalidEntryCount(peerIndex));
   }
@@ -99,16 +100,27 @@ public final class PeerProber {
     LongStream claims =
         streamPeerIndexes()
             .mapToLong(
-                index -> measurements.get(index).findRecentProbe().map(Probe::heightMillis).orElse(Integer.MAX_VALUE));
+                index ->
+                    measurements
+                        .get(index)
+                        .findRecentProbe()
+                        .map(Probe::heightMillis)
+                        .orElse(Integer.MAX_VALUE));
     long quorumMillis =
         MovingMedian.selectLargest(
-            LongStream.concat(claims, LongStream.of(heightMillis)), context.getIdentity().getWeakQuorumSize());
+            LongStream.concat(claims, LongStream.of(heightMillis)),
+            context.getIdentity().getWeakQuorumSize());
     slowHeightMillis = 2 * quorumMillis + context.getTimeouts().roundTimeoutMillis() / 2;
   }
 
   /** Returns the value of the slowest among the 2f fastest peers, or 0 if fewer have one. */
   private long selectQuorumValue(Function<PeerMeasurements, OptionalLong> valueFinder) {
-    long[] values = measurements.stream().map(valueFinder).flatMapToLong(OptionalLong::stream).sorted().toArray();
+    long[] values =
+        measurements.stream()
+            .map(valueFinder)
+            .flatMapToLong(OptionalLong::stream)
+            .sorted()
+            .toArray();
     int peerCount = context.getQuorumSize() - 1;
     return peerCount > 0 && peerCount <= values.length ? values[peerCount - 1] : 0;
   }
@@ -119,6 +131,7 @@ public final class PeerProber {
   }
 
   private IntStream streamPeerIndexes() {
-    return IntStream.range(0, context.getReplicaCount()).filter(index -> index != context.getReplicaIndex());
+    return IntStream.range(0, context.getReplicaCount())
+        .filter(index -> index != context.getReplicaIndex());
   }
 }

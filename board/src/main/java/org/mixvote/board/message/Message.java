@@ -12,7 +12,7 @@ public sealed interface Message
         BlockResponse,
         JoinRequest,
         JoinReply,
- Probe {
+        Probe {
   /** Writes the fields, without the version and type that {@link MessageCodec} adds. */
   void encode(ByteWriter writer);
 }

@@ -36,7 +36,7 @@ public final class MessageCodec {
       case JoinRequest _ -> 8;
       case JoinReply _ -> 9;
       case Preview _ -> 10;
- case Probe _ -> 11;
+      case Probe _ -> 11;
     };
   }
 
@@ -58,8 +58,8 @@ public final class MessageCodec {
       case 8 -> JoinRequest.decode(reader);
       case 9 -> JoinReply.decode(reader);
       case 10 -> Preview.decode(reader);
-case 11 -> Probe.decode(reader);
- default -> throw new MalformedDataException("unknown message type " + type);
+      case 11 -> Probe.decode(reader);
+      default -> throw new MalformedDataException("unknown message type " + type);
     };
   }
 }

@@ -50,7 +50,9 @@ public record Probe(
         .writeUint64(sendMillis)
         .writeUint64(wallTimeMillis)
         .writeOptional(
-            echo, (output, value) -> output.writeUint64(value.sendMillis()).writeUint32(value.holdMillis()))
+            echo,
+            (output, value) ->
+                output.writeUint64(value.sendMillis()).writeUint32(value.holdMillis()))
         .writeUint32(fsyncMillis)
         .writeUint32(heightMillis)
         .writeOptional(suspectedLeaderIndex, ByteWriter::writeUint8);

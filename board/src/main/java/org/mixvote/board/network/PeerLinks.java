@@ -131,7 +131,9 @@ public final class PeerLinks implements AutoCloseable {
 
   private void attachSocket(int peerIndex, NetSocket socket, Runnable closeListener) {
     recentAddresses.merge(
-        peerIndex, List.of(String.valueOf(socket.remoteAddress())), (earlier, newest) -> List.of(earlier.getLast(), newest.getLast()));
+        peerIndex,
+        List.of(String.valueOf(socket.remoteAddress())),
+        (earlier, newest) -> List.of(earlier.getLast(), newest.getLast()));
     Link link = new Link(socket);
     LinkCodec codec = new LinkCodec();
     FrameDecoder decoder =

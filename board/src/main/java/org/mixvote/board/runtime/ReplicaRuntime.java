@@ -76,7 +76,12 @@ public final class ReplicaRuntime {
       throw exception;
     }
     snapshot = new Snapshot(core.getStatus(), host.getMonotonicMillis());
-    statusLogger = new StatusLogger(settings.replicaIndex(), snapshot.status(), links::getRecentAddresses, (level, line) -> LOGGER.atLevel(level).log(line));
+    statusLogger =
+        new StatusLogger(
+            settings.replicaIndex(),
+            snapshot.status(),
+            links::getRecentAddresses,
+            (level, line) -> LOGGER.atLevel(level).log(line));
   }
 
   /** Starts the links and the thread. After a failure the runtime is closed. */

@@ -23,7 +23,10 @@ final class StatusLogger {
 
   /** {@code recentAddresses} returns the remote addresses of a peer's last two connections. */
   StatusLogger(
-      int replicaIndex, BoardStatus initial, IntFunction<List<String>> recentAddresses, BiConsumer<Level, String> output) {
+      int replicaIndex,
+      BoardStatus initial,
+      IntFunction<List<String>> recentAddresses,
+      BiConsumer<Level, String> output) {
     this.replicaIndex = replicaIndex;
     this.recentAddresses = recentAddresses;
     this.output = output;
@@ -32,7 +35,8 @@ final class StatusLogger {
     if (!initial.isDiskIntact()) {
       output.accept(
           Level.WARN,
-          "The disk of replica %s is empty, restored or repaired. It votes only after a quorum of other replicas has logged its nonce".formatted(replicaIndex));
+          "The disk of replica %s is empty, restored or repaired. It votes only after a quorum of other replicas has logged its nonce"
+              .formatted(replicaIndex));
     }
   }
 
@@ -52,21 +56,31 @@ final class StatusLogger {
     if (previous.isDiskIntact() && !status.isDiskIntact()) {
       output.accept(
           Level.WARN,
-          "A peer holds a vote of replica %s that its disk lacks: the disk was rolled back, or the key runs twice. It votes again once the other replicas have logged its nonce".formatted(replicaIndex));
+          "A peer holds a vote of replica %s that its disk lacks: the disk was rolled back, or the key runs twice. It votes again once the other replicas have logged its nonce"
+              .formatted(replicaIndex));
     }
-    if (status.participation() != previous.participation() || status.leaderIndex() != previous.leaderIndex()) {
+    if (status.participation() != previous.participation()
+        || status.leaderIndex() != previous.leaderIndex()) {
       output.accept(
           Level.INFO,
           "Replica %s is %s at height %s, round %s; the leader is replica %s"
-              .formatted(replicaIndex, status.participation(), status.height(), status.round(), status.leaderIndex()));
+              .formatted(
+                  replicaIndex,
+                  status.participation(),
+                  status.height(),
+                  status.round(),
+                  status.leaderIndex()));
     }
   }
 
-  private void logPeerChanges(BoardStatus.PeerStatus before, BoardStatus.PeerStatus peer, long nowMillis) {
+  private void logPeerChanges(
+      BoardStatus.PeerStatus before, BoardStatus.PeerStatus peer, long nowMillis) {
     int peerIndex = peer.replicaIndex();
     if (peer.isReachable() && !before.isReachable()) {
       output.accept(
-          Level.INFO, "Replica %s is connected at %s".formatted(peerIndex, recentAddresses.apply(peerIndex).getLast()));
+          Level.INFO,
+          "Replica %s is connected at %s"
+              .formatted(peerIndex, recentAddresses.apply(peerIndex).getLast()));
     } else if (before.isReachable() && !peer.isReachable()) {
       output.accept(Level.WARN, "Replica %s is disconnected or silent".formatted(peerIndex));
     }

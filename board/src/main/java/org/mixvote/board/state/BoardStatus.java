@@ -35,6 +35,7 @@ public record BoardStatus(
    * @param roundTripMillis includes the waits for both consensus threads
    * @param clockOffsetMillis the peer's clock minus this replica's
    * @param isSlow whether its disk or links are far slower than those of a quorum
+   * @param hasDuplicateKey whether {@code duplicateKeyCount} rose within the last minute
    * @param duplicateKeyCount rises while two processes with its key displace each other
    * @param invalidEntryCount the entries that it forwarded although they can never be valid
    */
@@ -47,6 +48,7 @@ public record BoardStatus(
       OptionalLong clockOffsetMillis,
       OptionalLong fsyncMillis,
       boolean isSlow,
+      boolean hasDuplicateKey,
       long duplicateKeyCount,
       long invalidEntryCount) {
     public boolean canVote() {
@@ -69,7 +71,9 @@ public record BoardStatus(
         certifiedSize,
         lastTickMillis,
         pendingEntryCount,
-isDiskIntact, fsyncMillis, isSlow,
+        isDiskIntact,
+        fsyncMillis,
+        isSlow,
         peers);
   }
 }

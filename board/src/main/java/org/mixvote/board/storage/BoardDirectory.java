@@ -88,6 +88,8 @@ final class BoardDirectory implements AutoCloseable {
           "cannot load RocksDB from %s, which must not be mounted noexec: %s"
               .formatted(extractionDirectory, error.getMessage()),
           error);
+    } catch (IOException exception) {
+      throw DurableFiles.attachPath(extractionDirectory, exception);
     } finally {
       Directories.deleteDirectory(extractionDirectory);
     }

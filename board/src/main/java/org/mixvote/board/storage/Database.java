@@ -12,6 +12,7 @@ import java.util.concurrent.locks.ReadWriteLock;
 import java.util.concurrent.locks.ReentrantReadWriteLock;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
+import java.util.regex.Pattern;
 import org.mixvote.board.environment.DamagedStoreException;
 import org.rocksdb.Checkpoint;
 import org.rocksdb.ColumnFamilyDescriptor;
@@ -23,10 +24,17 @@ import org.rocksdb.WALRecoveryMode;
 import org.rocksdb.WriteBatch;
 
 /**
- * A thread-safe RocksDB instance. Corruption throws {@link DamagedStoreException}; any other
- * failure, use after close included, throws {@link UncheckedIOException}.
+ * A thread-safe RocksDB instance. Corruption or a read error throws {@link DamagedStoreException};
+ * any other failure, use after close included, throws {@link UncheckedIOException}.
  */
 final class Database implements AutoCloseable {
+  /**
+   * RocksDB's messages for a failed read and for a missing or unreadable inode, for which the Java
+   * binding has no code. A lack of space, descriptors or permissions is no damage.
+   */
+  private static final Pattern DAMAGE_PATTERN =
+      Pattern.compile("While pread|While reading|No such file or directory|Input/output error");
+
   @FunctionalInterface
   private interface Operation<T> {
     T execute() throws RocksDBException;
@@ -67,7 +75,9 @@ final class Database implements AutoCloseable {
                   options.databaseOptions, directory.toString(), descriptors, openedHandles);
     } catch (RocksDBException exception) {
       options.close();
-      throw convertException(exception);
+      throw isSalvage
+          ? new DamagedStoreException("database " + directory + " cannot be opened", exception)
+          : convertException(exception);
     }
     for (Column column : Column.values()) {
       handles.put(column, openedHandles.get(handles.size()));
@@ -178,8 +188,7 @@ final class Database implements AutoCloseable {
   private UncheckedIOException convertException(RocksDBException exception) {
     Status status = exception.getStatus();
     boolean isCorrupt = status != null && status.getCode() == Status.Code.Corruption;
-    // The Java binding has no code for a missing file.
-    if (isCorrupt || String.valueOf(exception.getMessage()).contains("No such file or directory")) {
+    if (isCorrupt || DAMAGE_PATTERN.matcher(String.valueOf(exception.getMessage())).find()) {
       return new DamagedStoreException("database " + directory + " is damaged", exception);
     }
     return new UncheckedIOException(

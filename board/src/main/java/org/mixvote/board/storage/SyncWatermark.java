@@ -4,9 +4,11 @@ import java.io.IOException;
 import java.io.RandomAccessFile;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
+import java.nio.file.FileSystemException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import org.mixvote.board.environment.DamagedStoreException;
+import org.mixvote.common.DurableFiles;
 
 /**
  * A lower bound on the sequence number that a database has synced, in a file of its directory.
@@ -32,8 +34,10 @@ final class SyncWatermark {
             "the database ends at sequence number %s, but %s records a sync at %s"
                 .formatted(recoveredSequenceNumber, file, syncedSequenceNumber));
       }
-    } catch (IOException exception) {
-      throw new UncheckedIOException(exception);
+    } catch (FileSystemException openFailure) {
+      throw new UncheckedIOException(openFailure);
+    } catch (IOException readFailure) {
+      throw new DamagedStoreException("cannot read " + file, readFailure);
     }
   }
 
@@ -41,7 +45,7 @@ final class SyncWatermark {
     try (RandomAccessFile output = new RandomAccessFile(file.toFile(), "rw")) {
       output.write(ByteBuffer.allocate(Long.BYTES).putLong(sequenceNumber).array());
     } catch (IOException exception) {
-      throw new UncheckedIOException(exception);
+      throw new UncheckedIOException(DurableFiles.attachPath(file, exception));
     }
   }
 }

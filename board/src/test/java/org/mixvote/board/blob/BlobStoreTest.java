@@ -8,6 +8,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.mixvote.board.testing.TestDisks;
 import org.mixvote.common.Hash;
 import org.mixvote.tlog.blob.BlobDescriptor;
 import org.mixvote.tlog.blob.MemoryBlob;
@@ -44,6 +45,21 @@ class BlobStoreTest {
     assertThat(store.findChunk(descriptor, 1)).isEmpty();
     assertThat(store.findDescriptor(descriptor.getId())).isEmpty();
     assertThat(store.syncIfComplete(descriptor)).isFalse();
+    store.writeBlob(blob);
+    assertThat(store.findChunk(descriptor, 1)).contains(blob.readChunk(1));
+  }
+
+  @Test
+  void unreadableFilesCountAsMissingUntilRewritten() throws IOException {
+    BlobStore store = BlobStore.open(directory);
+    store.writeBlob(blob);
+    TestDisks.makeUnreadable(directory.resolve(descriptor.getId().toHex(), "1"));
+    TestDisks.makeUnreadable(directory.resolve(descriptor.getId().toHex(), "descriptor"));
+
+    assertThat(store.findMissingChunks(descriptor)).containsExactly(1);
+    assertThat(store.findDescriptor(descriptor.getId())).isEmpty();
+    assertThat(store.syncIfComplete(descriptor)).isFalse();
+
     store.writeBlob(blob);
     assertThat(store.findChunk(descriptor, 1)).contains(blob.readChunk(1));
   }

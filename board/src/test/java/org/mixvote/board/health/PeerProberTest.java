@@ -1,5 +1,7 @@
 package org.mixvote.board.health;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.Optional;
@@ -42,7 +44,17 @@ class PeerProberTest {
 
   @Test
   void statusShowsRecentMeasurementsOnly() {
-    receiveProbe(1, new Probe(FIRST_NONCE, Participation.AWAITING_NONCE, 5, 13_980, Optional.of(new Probe.Echo(9860, 100)), 7, 81, Optional.empty()));
+    receiveProbe(
+        1,
+        new Probe(
+            FIRST_NONCE,
+            Participation.AWAITING_NONCE,
+            5,
+            13_980,
+            Optional.of(new Probe.Echo(9860, 100)),
+            7,
+            81,
+            Optional.empty()));
 
     assertThat(getPeer(1).participation()).contains(Participation.AWAITING_NONCE);
     assertThat(getPeer(1).canVote()).isFalse();
@@ -66,17 +78,23 @@ class PeerProberTest {
 
     receiveProbe(1, createProbe(FIRST_NONCE, 40, 60));
     assertThat(getPeer(1).duplicateKeyCount()).isOne();
+    assertThat(getPeer(1).hasDuplicateKey()).isTrue();
   }
 
   @Test
   void twoSlowPeersAreNamedAndDoNotMakeThisReplicaSlow() {
     for (int index = 1; index < 7; index++) {
-      receiveProbe(index, index <= 2 ? createProbe(FIRST_NONCE, 900, 1350) : createProbe(FIRST_NONCE, 40, 60));
+      receiveProbe(
+          index,
+          index <= 2 ? createProbe(FIRST_NONCE, 900, 1350) : createProbe(FIRST_NONCE, 40, 60));
     }
     sendProbes();
 
     assertThat(prober.isSlow()).isFalse();
-    assertThat(prober.getStatuses()).filteredOn(BoardStatus.PeerStatus::isSlow).map(BoardStatus.PeerStatus::replicaIndex).containsExactly(1, 2);
+    assertThat(prober.getStatuses())
+        .filteredOn(BoardStatus.PeerStatus::isSlow)
+        .map(BoardStatus.PeerStatus::replicaIndex)
+        .containsExactly(1, 2);
   }
 
   @ParameterizedTest
@@ -96,12 +114,14 @@ class PeerProberTest {
 
   private Probe createProbe(Hash nonce, int roundTripMillis, int heightMillis) {
     Probe.Echo echo = new Probe.Echo(host.getMonotonicMillis() - roundTripMillis, 0);
-    return new Probe(nonce, Participation.VOTING, 0, 0, Optional.of(echo), 0, heightMillis, Optional.empty());
+    return new Probe(
+        nonce, Participation.VOTING, 0, 0, Optional.of(echo), 0, heightMillis, Optional.empty());
   }
 
   private void receiveProbe(int peerIndex, Probe probe) {
     peers.recordMessage(peerIndex, probe);
-    prober.onProbe(peerIndex, (Probe) MessageCodec.decodeMessage(MessageCodec.encodeMessage(probe)));
+    prober.onProbe(
+        peerIndex, (Probe) MessageCodec.decodeMessage(MessageCodec.encodeMessage(probe)));
   }
 
   private BoardStatus.PeerStatus getPeer(int peerIndex) {

@@ -12,6 +12,8 @@ import java.util.function.UnaryOperator;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.mixvote.board.environment.DamagedStoreException;
 import org.mixvote.board.environment.DiskStatus;
 import org.mixvote.board.environment.VoteRecord;
@@ -80,6 +82,21 @@ class WriteAheadLogTest {
   @Test
   void deletedFileMakesTheDiskStale() throws IOException {
     Files.delete(findWalFile());
+    assertDiskIsStale();
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {".sst", ".log", "CURRENT", "synced-sequence.v1"})
+  void readErrorMakesTheDiskStale(String suffix) throws IOException {
+    TestDisks.makeUnreadable(TestDisks.findFiles(directory, suffix).getFirst());
+
+    assertDiskIsStale();
+  }
+
+  @Test
+  void firstStartWithoutTheCurrentFileSucceeds() throws IOException {
+    Files.delete(TestDisks.findFiles(directory, "CURRENT").getFirst());
+
     assertDiskIsStale();
   }
 

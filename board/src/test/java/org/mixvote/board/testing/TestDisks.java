@@ -34,4 +34,10 @@ public final class TestDisks {
     }
     assertThat(corruptedCount).isPositive();
   }
+
+  /** Replaces {@code file} by an empty directory, which opens, but fails every read. */
+  public static void makeUnreadable(Path file) throws IOException {
+    Files.delete(file);
+    Files.createDirectory(file);
+  }
 }
