@@ -115,6 +115,36 @@ require_tool() {
   }
 }
 
+# Unpacks the first available Debian package of its arguments. Installing one would start a service.
+unpack_apt_package() (
+  has_command apt-get || exit 1
+  mkdir -p "$toolchain_directory/debian/lists/partial" && cd "$toolchain_directory/debian" || exit 1
+  local package options=(-qq -o "Dir::State::Lists=$PWD/lists" -o "Dir::Cache=$PWD")
+  apt-get "${options[@]}" update >&2 || exit 1
+  for package; do
+    apt-get "${options[@]}" download "$package" >&2 && dpkg-deb -x "$package"_*.deb . && rm "$package"_*.deb && exit 0
+  done
+  exit 1
+)
+
+require_promtool() {
+  PATH="$PATH:$toolchain_directory/debian/usr/bin:$toolchain_directory/prometheus/bin"
+  # Debian 12 has promtool in the server's package.
+  has_command promtool || unpack_apt_package promtool prometheus || install_conda_package prometheus prometheus || {
+    echo "mixvote: promtool is required. Get it from https://prometheus.io/download and add it to PATH." >&2
+    exit 1
+  }
+}
+
+# Fails, with a message, unless Alertmanager's amtool is or can be installed.
+require_amtool() {
+  PATH="$PATH:$toolchain_directory/debian/usr/bin"
+  has_command amtool || unpack_apt_package prometheus-alertmanager || {
+    echo "mixvote: skipping the Alertmanager configuration: it needs amtool" >&2
+    return 1
+  }
+}
+
 go_library_directory=/usr/share/gocode
 
 # Fails, with a message, unless Debian's Go and golang.org/x/mod are or can be installed.

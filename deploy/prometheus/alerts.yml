@@ -1,7 +1,21 @@
-# Example alerts for one operator's nodes. The thresholds suit the default timeouts and 4,000,000 voters.
+# Alerts for one operator's nodes. The thresholds suit the default timeouts and 4,000,000 voters.
+# A replica that only keeps a finished election's record available needs no peers.
 groups:
   - name: mixvote
     rules:
+      - alert: MixvoteHeartbeat
+        expr: vector(1)
+        labels: {severity: none}
+        annotations:
+          summary: Always fires. An outside service must raise an alert when it stops arriving.
+          runbook: docs/runbook.md#a-node-is-down
+      - alert: MixvoteMetricsAbsent
+        expr: absent(up{job="mixvote"}) or (up{job="mixvote"} == 1 unless on (instance) mixvote_ready)
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: Prometheus gets no metrics of a node, so no other alert can fire.
+          runbook: docs/runbook.md#a-node-is-down
       - alert: MixvoteNodeDown
         expr: up{job="mixvote"} == 0
         for: 30s
@@ -21,29 +35,89 @@ groups:
         annotations:
           summary: An alarm has stopped the trustee.
           runbook: docs/runbook.md#a-trustee-raises-an-alarm
+      - alert: MixvotePeerAlarm
+        expr: mixvote_trustee_alarm == 1
+        labels: {severity: critical}
+        annotations:
+          summary: An alarm has stopped {{ $labels.trustee }}.
+          runbook: docs/runbook.md#a-trustee-raises-an-alarm
+      - alert: MixvoteKeyRunsTwice
+        expr: mixvote_peer_duplicate_key == 1
+        labels: {severity: critical}
+        annotations:
+          summary: Two processes use the key of replica {{ $labels.peer }}.
+          runbook: docs/runbook.md#a-key-runs-twice
+      - alert: MixvotePeerMismatch
+        expr: mixvote_trustee_other_election == 1 or mixvote_trustee_other_release == 1
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: This node and {{ $labels.trustee }} run different elections or releases.
+          runbook: docs/runbook.md#a-node-runs-another-election-or-release
+      - alert: MixvoteCannotVote
+        expr: mixvote_voting == 0 unless on (instance) mixvote_finished == 1
+        for: 5m
+        labels: {severity: critical}
+        annotations:
+          summary: This replica does not count towards the quorum.
+          runbook: docs/runbook.md#a-replica-does-not-become-ready
+      - alert: MixvoteBoardNotStarted
+        expr: mixvote_opening_time_seconds - time() < 86400 unless mixvote_board_time_seconds unless on (instance) mixvote_finished == 1
+        for: 2m
+        labels: {severity: critical}
+        annotations:
+          summary: Polls open within a day or have opened, and this process has never seen the board run.
+          runbook: docs/runbook.md#the-board-is-stalled
+      - alert: MixvotePollsSuspended
+        expr: mixvote_phase{phase="suspended"} == 1
+        labels: {severity: critical}
+        annotations:
+          summary: An outage crossed the closing time, and the election waits for a decision.
+          runbook: docs/runbook.md#the-polls-are-suspended
+      - alert: MixvoteThresholdLost
+        expr: mixvote_threshold_margin < 0
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: Too few {{ $labels.committee }}s are available for {{ $labels.threshold }}.
+          runbook: docs/runbook.md#too-many-nodes-are-gone
+      - alert: MixvoteMarginExhausted
+        expr: mixvote_threshold_margin == 0 and mixvote_threshold_full_margin > 0
+        for: 2m
+        labels: {severity: critical}
+        annotations:
+          summary: One more failed {{ $labels.committee }} would prevent {{ $labels.threshold }}.
+          runbook: docs/runbook.md#too-many-nodes-are-gone
+      - alert: MixvoteMixerUnreachable
+        expr: mixvote_trustee_reachable{trustee=~"mixer.*"} == 0 unless on (instance) mixvote_finished == 1
+        for: 2m
+        labels: {severity: critical}
+        annotations:
+          summary: This replica cannot reach {{ $labels.trustee }}.
+          runbook: docs/runbook.md#a-mixer-is-slow-or-absent
       - alert: MixvoteNotReady
-        expr: mixvote_ready == 0
+        expr: mixvote_ready == 0 unless on (instance) mixvote_finished == 1
         for: 5m
         labels: {severity: warning}
         annotations:
           summary: The node has not caught up with the board.
           runbook: docs/runbook.md#a-replica-does-not-become-ready
       - alert: MixvoteBoardStalled
-        expr: time() - mixvote_board_time_seconds > 20
+        expr: time() - mixvote_board_time_seconds > 20 unless on (instance) mixvote_finished == 1
         for: 10s
         labels: {severity: critical}
         annotations:
           summary: The node sees no new tick, so voters may get no receipts.
           runbook: docs/runbook.md#the-board-is-stalled
       - alert: MixvoteQuorumLost
-        expr: sum without (peer) (mixvote_peer_reachable) + 1 < mixvote_quorum_replicas
+        expr: sum without (peer) (mixvote_peer_reachable) + 1 < mixvote_quorum_replicas unless on (instance) mixvote_finished == 1
         for: 10s
         labels: {severity: critical}
         annotations:
           summary: This replica reaches too few replicas for a quorum.
           runbook: docs/runbook.md#the-board-is-stalled
       - alert: MixvotePeerUnreachable
-        expr: mixvote_peer_reachable == 0
+        expr: mixvote_peer_reachable == 0 unless on (instance) mixvote_finished == 1
         for: 1m
         labels: {severity: warning}
         annotations:
@@ -55,19 +129,46 @@ groups:
         annotations:
           summary: The leader changes often.
           runbook: docs/runbook.md#a-replica-or-the-leader-fails
-      - alert: MixvoteClockBehind
-        expr: mixvote_board_time_seconds - timestamp(mixvote_board_time_seconds) > 2
+      - alert: MixvoteReplicaSlow
+        expr: mixvote_slow == 1
         for: 1m
         labels: {severity: warning}
         annotations:
-          summary: This clock is behind the board's.
-          runbook: docs/runbook.md#a-clock-is-wrong
-      - alert: MixvoteClockAhead
-        expr: (timestamp(mixvote_board_time_seconds) - mixvote_board_time_seconds > 4) <= 20
-        for: 2m
+          summary: This replica's disk or links are far slower than a quorum's.
+          runbook: docs/runbook.md#a-replica-or-the-leader-fails
+      - alert: MixvotePeerSlow
+        expr: mixvote_peer_slow == 1
+        for: 1m
         labels: {severity: warning}
         annotations:
-          summary: This clock is ahead of the board's, or the node lags behind the log.
+          summary: The disk or links of replica {{ $labels.peer }} are far slower than a quorum's.
+          runbook: docs/runbook.md#a-replica-or-the-leader-fails
+      - alert: MixvotePeerForwardsInvalidEntries
+        expr: increase(mixvote_peer_invalid_entries_total[5m]) > 0
+        labels: {severity: warning}
+        annotations:
+          summary: Replica {{ $labels.peer }} forwards entries that can never be valid.
+          runbook: docs/runbook.md#a-trustee-cheats
+      - alert: MixvoteClockBehind
+        expr: mixvote_clock_offset_seconds < -2
+        for: 1m
+        labels: {severity: warning}
+        annotations:
+          summary: This clock is behind the replicas' median.
+          runbook: docs/runbook.md#a-clock-is-wrong
+      - alert: MixvoteClockAhead
+        expr: mixvote_clock_offset_seconds > 2
+        for: 1m
+        labels: {severity: warning}
+        annotations:
+          summary: This clock is ahead of the replicas' median.
+          runbook: docs/runbook.md#a-clock-is-wrong
+      - alert: MixvotePeerClockWrong
+        expr: abs(mixvote_trustee_clock_offset_seconds) > 2
+        for: 1m
+        labels: {severity: warning}
+        annotations:
+          summary: The clock of {{ $labels.trustee }} differs from the replicas' median.
           runbook: docs/runbook.md#a-clock-is-wrong
       - alert: MixvoteBacklog
         expr: mixvote_pending_ballots > 5000
@@ -110,6 +211,12 @@ groups:
         annotations:
           summary: Polls close within an hour, and this trustee is not prepared.
           runbook: docs/runbook.md#a-mixer-is-slow-or-absent
+      - alert: MixvoteScalarArithmetic
+        expr: sum without (state) (mixvote_arithmetic_kernels{state=~"failed|unsupported"}) > 0
+        labels: {severity: warning}
+        annotations:
+          summary: Some arithmetic runs without vector instructions, so this node may miss its lease.
+          runbook: docs/runbook.md#a-mixer-is-slow-or-absent
       - alert: MixvoteTrusteeAwaited
         expr: mixvote_awaited == 1
         for: 30s
@@ -134,13 +241,19 @@ groups:
         labels: {severity: critical}
         annotations:
           summary: The count has not advanced for five minutes.
-          runbook: docs/runbook.md#too-many-mixers-are-gone
+          runbook: docs/runbook.md#too-many-nodes-are-gone
       - alert: MixvoteReloadRefused
         expr: mixvote_addresses_stale == 1 or mixvote_certificate_stale == 1
         for: 1m
         labels: {severity: warning}
         annotations:
           summary: A changed addresses or certificate file is invalid.
+          runbook: docs/runbook.md#an-address-or-certificate-is-wrong
+      - alert: MixvoteCertificateInvalid
+        expr: mixvote_certificate_invalid == 1
+        labels: {severity: critical}
+        annotations:
+          summary: Clients refuse the public certificate.
           runbook: docs/runbook.md#an-address-or-certificate-is-wrong
       - alert: MixvoteCertificateExpiring
         expr: mixvote_certificate_expiry_time_seconds - time() < 7 * 86400

@@ -13,6 +13,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Instant;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
@@ -33,8 +34,8 @@ import org.mixvote.election.participant.KeyFile;
 import org.mixvote.rehearsal.cluster.LoopbackPorts;
 
 /**
- * Follows docs/deployment.md on real processes. The election is a rehearsal only so that it can
- * close when the test is ready, on a machine of any speed.
+ * Follows docs/deployment.md and docs/runbook.md on real processes. The election is a rehearsal
+ * only so that it can close when the test is ready, on a machine of any speed.
  */
 @Timeout(900)
 class DeploymentGuideTest {
@@ -70,7 +71,9 @@ class DeploymentGuideTest {
 
   @BeforeEach
   void openGuide() throws IOException {
-    guide = new GuideRunner(root, PARTIES);
+    Map<String, List<String>> parties = new HashMap<>(PARTIES);
+    parties.putAll(RunbookDrill.PARTIES);
+    guide = new GuideRunner(root, parties);
   }
 
   @AfterEach
@@ -89,15 +92,20 @@ class DeploymentGuideTest {
       castBallots();
       reissueCredential();
       postponeClose();
+      RunbookDrill drill = new RunbookDrill(guide, root, AddressBook.read(getAddressesFile()));
+      drill.diagnoseHealthyNodes();
+      drill.recoverLostDisks();
 
       // Decryption needs three of the four mixers, so without mixer 3 it needs the restored key.
       guide.destroyMachine("mixer-0");
       guide.destroyMachine("mixer-3");
+      drill.detectLostMixers();
       guide.startServers("key check");
 
       runPostponementBlocks();
       waitForPhase("finished");
       verifyResult();
+      drill.finishAfterResult();
     }
     assertThat(guide.hasNextBlock()).isFalse();
     assertNoSecretIsPublic();

@@ -27,8 +27,7 @@ final class GuideRunner implements AutoCloseable {
   private final Path root;
   private final Map<String, List<String>> partiesByLabel;
   private final String guide = Files.readString(Path.of("../docs/deployment.md"));
-  private final Iterator<String> blocks =
-      BLOCK.matcher(guide).results().map(match -> match.group(1)).iterator();
+  private final Iterator<String> blocks = listBlocks(guide).iterator();
   private final Map<String, String> variables = new HashMap<>();
   private final Map<String, Process> servers = new HashMap<>();
   private final List<Process> processes = new ArrayList<>();
@@ -45,6 +44,10 @@ final class GuideRunner implements AutoCloseable {
     Files.setPosixFilePermissions(launcher, PosixFilePermissions.fromString("rwx------"));
     variables.put("PATH", launcher.getParent() + ":" + System.getenv("PATH"));
     Files.createDirectory(getPublicDirectory());
+  }
+
+  static List<String> listBlocks(String document) {
+    return BLOCK.matcher(document).results().map(match -> match.group(1)).toList();
   }
 
   /** Returns the directory of all files that have passed from one party to another. */
@@ -65,7 +68,11 @@ final class GuideRunner implements AutoCloseable {
    * They type {@code inputLines} on a terminal.
    */
   String runBlock(String command, String... inputLines) throws IOException, InterruptedException {
-    String block = takeBlock(command);
+    return runScript(takeBlock(command), inputLines);
+  }
+
+  /** Like {@link #runBlock}, for a block of any document. */
+  String runScript(String block, String... inputLines) throws IOException, InterruptedException {
     Map<String, Process> running = new LinkedHashMap<>();
     for (String party : listParties(block)) {
       running.put(party, startShell(party, block, party + ".log", List.of(inputLines)));
@@ -83,7 +90,10 @@ final class GuideRunner implements AutoCloseable {
 
   /** Starts the next block, whose last command is a server. */
   void startServers(String command) throws IOException {
-    String block = takeBlock(command);
+    startScript(takeBlock(command));
+  }
+
+  void startScript(String block) throws IOException {
     for (String party : listParties(block)) {
       servers.put(party, startShell(party, block, party + "-server.log", List.of()));
     }
@@ -97,9 +107,13 @@ final class GuideRunner implements AutoCloseable {
     }
   }
 
+  void killServer(String party) {
+    killShell(servers.remove(party));
+  }
+
   /** Kills a party's server and removes its directory. Only its backup remains. */
   void destroyMachine(String party) throws IOException {
-    killShell(servers.remove(party));
+    killServer(party);
     Files.move(root.resolve(party), root.resolve("destroyed-" + party));
   }
 
@@ -187,7 +201,10 @@ final class GuideRunner implements AutoCloseable {
 
   private static void killShell(Process shell) {
     if (shell.isAlive()) {
+      List<ProcessHandle> children = shell.children().toList();
       shell.descendants().forEach(ProcessHandle::destroyForcibly);
+      // A restart needs the server's locks and ports.
+      children.forEach(child -> child.onExit().join());
       shell.destroyForcibly().onExit().join();
     }
   }

@@ -75,7 +75,8 @@ class OperationsProcessTest {
           () -> readAdminPath(MIXER, "/metrics").contains("mixvote_precomputation_finished 1"));
       assertThat(runOnNode("preflight", MIXER).output()).contains("2 of the other nodes' 2");
       assertThat(runOnNode("status", MIXER).assertSuccess().output()).contains("0 of 10 voters");
-      checkAlertMetrics();
+      waitUntil(() -> readAdminPath(REPLICA, "/metrics").contains("mixvote_trustee_clock_offset"));
+checkAlertMetrics();
       assertThatThrownBy(
               () ->
                   AdminClient.sendRequest(
@@ -122,11 +123,11 @@ class OperationsProcessTest {
             .distinct()
             .toList();
     String metrics = readAdminPath(REPLICA, "/metrics");
-    // These two need a peer and a certificate, which ReplicaReloadTest has.
+    // These need a peer and a certificate, which ReplicaReloadTest has.
     assertThat(expectedNames)
         .hasSizeGreaterThan(20)
         .filteredOn(name -> !metrics.contains("# TYPE " + name + " "))
-        .containsExactly("mixvote_peer_reachable", "mixvote_certificate_expiry_time_seconds");
+        .containsExactly("mixvote_peer_duplicate_key", "mixvote_peer_reachable", "mixvote_peer_slow", "mixvote_peer_invalid_entries_total", "mixvote_certificate_expiry_time_seconds");
   }
 
   private void moveReplica(AddressBook target) throws Exception {

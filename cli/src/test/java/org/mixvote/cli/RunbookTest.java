@@ -41,6 +41,20 @@ class RunbookTest {
         .isSubsetOf(anchors);
   }
 
+  @Test
+  void everyAlertIsExplainedAndTested() throws IOException {
+    List<String> names =
+        findMatches(Path.of("../deploy/prometheus/alerts.yml"), "alert: Mixvote(\\w+)").toList();
+    assertThat(findMatches(RUNBOOK, "`(\\w+)`")).containsAll(names);
+    assertThat(findMatches(Path.of("../deploy/prometheus/alerts.test.yml"), "\"Mixvote(\\w+)"))
+        .hasSameElementsAs(names);
+  }
+
+  @Test
+  void everyCommandIsInABlockThatTheDrillRuns() throws IOException {
+    assertThat(findMatches(RUNBOOK, "`((?:mixvote|curl) [^`]*)`")).isEmpty();
+  }
+
   private static Stream<String> findMatches(Path file, String pattern) throws IOException {
     return Pattern.compile(pattern)
         .matcher(Files.readString(file))

@@ -99,6 +99,8 @@ public final class ReplicaAdmin implements AdminExtension {
                     "The expiry of the certificate in use.",
                     expiry.toEpochMilli()));
     ElectionStatus document = statusSource.get();
+    metrics.addFlag(
+        "finished", "Whether this replica's log holds the outcome.", document.result() != null);
     document.replica().counters().forEach((key, value) -> addStatusCounter(metrics, key, value));
     document.health().margins().forEach(margin -> addMargin(metrics, margin));
   }

@@ -96,12 +96,22 @@ class ReplicaReloadTest {
       waitForMetric(local, "mixvote_certificate_stale 1");
       assertThat(fetchStatus(local, previousChain).replica().index()).isZero();
 
-      Files.copy(
-          renewed.privateKeyFile(), current.privateKeyFile(), StandardCopyOption.REPLACE_EXISTING);
+      runDeployHook(renewed, current);
       waitForMetric(local, "mixvote_certificate_stale 0");
       assertThat(fetchStatus(local, renewed.certificateChainFile()).replica().index()).isZero();
       assertThatThrownBy(() -> fetchStatus(local, previousChain)).hasMessageContaining("SSL");
     }
+  }
+
+  private static void runDeployHook(PublicCertificate source, PublicCertificate target)
+      throws Exception {
+    ProcessBuilder hook =
+        new ProcessBuilder("../deploy/certbot/mixvote.sh")
+            .redirectError(ProcessBuilder.Redirect.INHERIT);
+    hook.environment().put("RENEWED_LINEAGE", source.privateKeyFile().getParent().toString());
+    hook.environment()
+        .put("MIXVOTE_CONFIGURATION_DIRECTORY", target.privateKeyFile().getParent().toString());
+    assertThat(hook.start().waitFor()).isZero();
   }
 
   private static ElectionStatus fetchStatus(LocalElection local, Path trustedChain) {

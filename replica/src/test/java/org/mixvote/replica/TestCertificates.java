@@ -87,13 +87,14 @@ final class TestCertificates {
   static PublicCertificate writeFiles(Path parentDirectory, Issued issued) throws Exception {
     Path directory = Files.createTempDirectory(parentDirectory, "certificate");
     return new PublicCertificate(
-        writePem(directory, "CERTIFICATE", issued.certificate().getEncoded()),
-        writePem(directory, "PRIVATE KEY", issued.key().getEncoded()));
+        writePem(
+            directory.resolve("fullchain.pem"), "CERTIFICATE", issued.certificate().getEncoded()),
+        writePem(directory.resolve("privkey.pem"), "PRIVATE KEY", issued.key().getEncoded()));
   }
 
-  private static Path writePem(Path directory, String type, byte[] content) throws IOException {
+  private static Path writePem(Path file, String type, byte[] content) throws IOException {
     return Files.writeString(
-        directory.resolve(type + ".pem"),
+        file,
         "-----BEGIN %s-----%n%s%n-----END %s-----%n"
             .formatted(type, Base64.getMimeEncoder().encodeToString(content), type));
   }

@@ -14,7 +14,7 @@ public final class Readiness {
   public static List<String> listProblems(ElectionStatus status) {
     List<String> problems = new ArrayList<>();
     Health health = status.health();
-    if (!status.replica().availability().equals("ready")) {
+    if (status.result() == null && !status.replica().availability().equals("ready")) {
       problems.add("the source is not ready");
     }
     for (NodeHealth node : health.nodes()) {

@@ -128,7 +128,7 @@ record HealthReporter(
   }
 
   private boolean canDecrypt(TrusteeId trustee) {
-    return isReady(trustee);
+    return isReady(trustee) && !snapshot.getCeremony(trustee.role()).hasLostShare(trustee.index());
   }
 
   private boolean isReady(TrusteeId trustee) {

@@ -35,7 +35,10 @@ public final class NodeMonitor implements AutoCloseable {
   /** Added to the manifest's clock skew and tick interval. */
   private static final long MAXIMUM_LAG_MS = 30_000;
 
-  private final Vertx vertx;
+  /** A node's probe and its operator's preflight. */
+private static final int REQUEST_COUNT_PER_TRUSTEE = 2;
+
+private final Vertx vertx;
   private final Manifest manifest;
   private final AddressSource addresses;
   private final TrusteeId self;
@@ -61,7 +64,7 @@ public final class NodeMonitor implements AutoCloseable {
   public void addReportRoute(Router nodeRouter) {
     nodeRouter.addGet(
         NodeReport.PATH,
-        new RequestLimit("health", 2 * manifest.getTrustees().size()),
+        new RequestLimit("health", REQUEST_COUNT_PER_TRUSTEE * manifest.getTrustees().size(), REQUEST_COUNT_PER_TRUSTEE),
         _ ->
             CompletableFuture.completedFuture(
                 Response.ofJson(Json.encode(observeSelf().result().report().orElseThrow()))));
@@ -115,7 +118,6 @@ public final class NodeMonitor implements AutoCloseable {
             .orElse(null);
     NodeReport report =
         new NodeReport(
-            manifest.getElectionId(),
             Release.VERSION,
             findReadinessProblem().isEmpty(),
             alarm,

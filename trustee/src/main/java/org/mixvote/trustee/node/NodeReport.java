@@ -13,7 +13,7 @@ import org.mixvote.common.MalformedDataException;
  * @param timeMs the time of its own clock
  */
 public record NodeReport(
-    Hash electionId, String release, boolean ready, @Nullable String alarm, long timeMs) {
+     String release, boolean ready, @Nullable String alarm, long timeMs) {
   static final String PATH = "/health";
   static final int MAXIMUM_BYTE_COUNT = 1024;
 

@@ -52,14 +52,14 @@ public final class PeerProbe implements AutoCloseable {
     }
   }
 
-  private final Hash electionId;
+  
   private final Clock clock;
   private final HttpEndpoint endpoint;
 
   public PeerProbe(
       Vertx vertx, Manifest manifest, Supplier<URI> url, NodeTls tls, TrusteeId peer, Clock clock) {
     this.clock = clock;
-    electionId = manifest.getElectionId();
+    
     HttpClientOptions options =
         tls.configureClient(new HttpClientOptions(), manifest.getIdentity(peer).signingKey());
     endpoint = HttpEndpoint.openNode(vertx, url.get(), options, 1).followAddress(url);
@@ -86,12 +86,7 @@ public final class PeerProbe implements AutoCloseable {
   private Result evaluateResponse(Response response, long startTimeMs) {
     long roundTripMs = clock.millis() - startTimeMs;
     NodeReport report = Json.decodeIgnoringUnknownKeys(response.getBody(), NodeReport.class);
-    if (!report.electionId().equals(electionId)) {
-      return Result.ofFailure(
-          State.OTHER_ELECTION,
-          new IOException(
-              "it runs election %s, expected %s".formatted(report.electionId(), electionId)));
-    }
+    
     return Result.ofReport(
         report,
         roundTripMs > MAXIMUM_TIMED_ROUND_TRIP_MS
