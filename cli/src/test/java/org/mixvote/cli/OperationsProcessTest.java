@@ -76,7 +76,7 @@ class OperationsProcessTest {
       assertThat(runOnNode("preflight", MIXER).output()).contains("2 of the other nodes' 2");
       assertThat(runOnNode("status", MIXER).assertSuccess().output()).contains("0 of 10 voters");
       waitUntil(() -> readAdminPath(REPLICA, "/metrics").contains("mixvote_trustee_clock_offset"));
-checkAlertMetrics();
+      checkAlertMetrics();
       assertThatThrownBy(
               () ->
                   AdminClient.sendRequest(
@@ -127,7 +127,12 @@ checkAlertMetrics();
     assertThat(expectedNames)
         .hasSizeGreaterThan(20)
         .filteredOn(name -> !metrics.contains("# TYPE " + name + " "))
-        .containsExactly("mixvote_peer_duplicate_key", "mixvote_peer_reachable", "mixvote_peer_slow", "mixvote_peer_invalid_entries_total", "mixvote_certificate_expiry_time_seconds");
+        .containsExactly(
+            "mixvote_peer_duplicate_key",
+            "mixvote_peer_reachable",
+            "mixvote_peer_slow",
+            "mixvote_peer_invalid_entries_total",
+            "mixvote_certificate_expiry_time_seconds");
   }
 
   private void moveReplica(AddressBook target) throws Exception {

@@ -11,6 +11,7 @@ import org.mixvote.client.status.ElectionStatus;
 import org.mixvote.client.status.Health;
 import org.mixvote.common.Directories;
 import org.mixvote.replica.status.Availability;
+import org.mixvote.replica.status.BoardMetrics;
 import org.mixvote.transport.http.HttpStatusException;
 import org.mixvote.transport.http.RequestLimit;
 import org.mixvote.transport.http.Response;
@@ -66,22 +67,8 @@ public final class ReplicaAdmin implements AdminExtension {
 
   @Override
   public void collectMetrics(MetricSet metrics) {
-    BoardStatus status = board.getStatus();
-    metrics.addGauge("consensus_height", "Decided blocks.", status.height());
-    metrics.addGauge("consensus_round", "The round at the current height.", status.round());
-    metrics.addGauge("consensus_leader", "The index of the current leader.", status.leaderIndex());
-    metrics.addGauge(
-        "quorum_replicas",
-        "Replicas that a receipt needs.",
-        configuration.manifest().getLogIdentity().getQuorumSize());
-    for (BoardStatus.PeerStatus peer : status.peers()) {
-      metrics.addFlag(
-          "peer_reachable",
-          "Whether the consensus link to this replica works.",
-          peer.isReachable(),
-          "peer",
-          String.valueOf(peer.replicaIndex()));
-    }
+    BoardMetrics.collectMetrics(
+        board.getStatus(), configuration.manifest().getLogIdentity().getQuorumSize(), metrics);
     metrics.addFlag(
         "certificate_stale",
         "Whether the certificate files' current content was refused.",

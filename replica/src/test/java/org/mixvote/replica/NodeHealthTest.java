@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.function.Predicate;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -15,7 +16,11 @@ import org.mixvote.client.status.Health.State;
 import org.mixvote.client.status.Health.Threshold;
 import org.mixvote.client.status.Readiness;
 import org.mixvote.client.status.StatusClient;
+import org.mixvote.common.Directories;
 import org.mixvote.election.manifest.Manifest;
+import org.mixvote.election.participant.Address;
+import org.mixvote.election.participant.AddressBook;
+import org.mixvote.election.participant.MixerAddresses;
 import org.mixvote.election.participant.Role;
 import org.mixvote.election.participant.TrusteeId;
 import org.mixvote.election.testing.TestElection;
@@ -78,11 +83,20 @@ class NodeHealthTest {
     try (LocalElection local = new LocalElection(directory, 1)) {
       TestElection election = local.getElection();
       Manifest otherManifest = new TestElection(1, 1, 10).getManifest();
+      // The replica reaches this mixer only through its bind_host.
+      Address listener = local.getAddresses().getNodeAddress(MIXER);
+      AddressBook ownAddresses =
+          new AddressBook(
+              local.getAddresses().replicas(),
+              List.of(
+                  new MixerAddresses(
+                      new Address("127.0.0.2", listener.port()), null, listener.host())));
+      ownAddresses.write(directory.resolve("addresses.json"));
       try (var _ =
           Mixer.start(
               new MixerConfiguration(
                   otherManifest,
-                  local.getAddresses(),
+                  AddressBook.read(directory.resolve("addresses.json")),
                   election.getKey(MIXER),
                   directory.resolve("other")))) {
         local.startReplica(0);
@@ -91,6 +105,27 @@ class NodeHealthTest {
         assertThat(getNode(probed, MIXER).state()).isEqualTo(State.OTHER_ELECTION);
         assertThat(Readiness.listProblems(probed)).contains("too few mixers for ceremony");
       }
+    }
+  }
+
+  @Test
+  void connectedReplicasWithReplacementDisksAreShownAsUnableToVote() throws Exception {
+    try (LocalElection local = new LocalElection(directory, 4)) {
+      Directories.deleteDirectory(directory.resolve("replica-2"));
+      Directories.deleteDirectory(directory.resolve("replica-3"));
+      for (int index = 0; index < 4; index++) {
+        local.startReplica(index);
+      }
+      ElectionStatus stalled =
+          waitForStatus(
+              local,
+              status ->
+                  status.replica().connectedPeerIndexes().size() == 3
+                      && getNode(status, TrusteeId.ofReplica(0)).voting()
+                      && getNode(status, TrusteeId.ofReplica(1)).voting());
+      assertThat(getNode(stalled, TrusteeId.ofReplica(2)).voting()).isFalse();
+      assertThat(stalled.health().margins())
+          .contains(new Margin(Threshold.VOTING, Role.REPLICA, 2, 3, 4));
     }
   }
 

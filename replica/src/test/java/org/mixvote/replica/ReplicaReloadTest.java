@@ -58,6 +58,10 @@ class ReplicaReloadTest {
       local.startReplica(0);
       waitForMetric(local, "mixvote_voting 1");
       waitForMetric(local, "mixvote_peer_reachable{peer=\"1\"} 1");
+      waitForMetric(local, "mixvote_peer_voting{peer=\"1\"} 1");
+      waitForMetric(local, "mixvote_peer_duplicate_key{peer=\"1\"} 0");
+      waitForMetric(local, "mixvote_peer_invalid_entries_total{peer=\"1\"} 0");
+      waitForMetric(local, "mixvote_peer_slow{peer=\"1\"} ");
       second.close();
       waitForMetric(local, "mixvote_peer_reachable{peer=\"1\"} 0");
       client = local.connectClient();

@@ -56,7 +56,7 @@ record HealthReporter(
             && !ceremony.getConfirmers().contains(trustee.index())
             && !ceremony.getRemovedDealers().contains(trustee.index()),
         trustee.isMixer() ? null : isVoting(trustee),
-        null);
+        findPeer(trustee).map(BoardStatus.PeerStatus::hasDuplicateKey).orElse(null));
   }
 
   private List<Margin> listMargins() {
@@ -101,9 +101,13 @@ record HealthReporter(
   private boolean isVoting(TrusteeId replica) {
     return replica.index() == replicaIndex
         ? board.participation() == Participation.VOTING
-        : isReady(replica)
-            && board.peers().stream()
-                .anyMatch(peer -> peer.replicaIndex() == replica.index() && peer.isReachable());
+        : findPeer(replica).filter(BoardStatus.PeerStatus::canVote).isPresent();
+  }
+
+  private Optional<BoardStatus.PeerStatus> findPeer(TrusteeId trustee) {
+    return board.peers().stream()
+        .filter(peer -> TrusteeId.ofReplica(peer.replicaIndex()).equals(trustee))
+        .findFirst();
   }
 
   private boolean canConfirm(TrusteeId trustee) {

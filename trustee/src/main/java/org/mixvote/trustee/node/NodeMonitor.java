@@ -36,9 +36,9 @@ public final class NodeMonitor implements AutoCloseable {
   private static final long MAXIMUM_LAG_MS = 30_000;
 
   /** A node's probe and its operator's preflight. */
-private static final int REQUEST_COUNT_PER_TRUSTEE = 2;
+  private static final int REQUEST_COUNT_PER_TRUSTEE = 2;
 
-private final Vertx vertx;
+  private final Vertx vertx;
   private final Manifest manifest;
   private final AddressSource addresses;
   private final TrusteeId self;
@@ -64,7 +64,10 @@ private final Vertx vertx;
   public void addReportRoute(Router nodeRouter) {
     nodeRouter.addGet(
         NodeReport.PATH,
-        new RequestLimit("health", REQUEST_COUNT_PER_TRUSTEE * manifest.getTrustees().size(), REQUEST_COUNT_PER_TRUSTEE),
+        new RequestLimit(
+            "health",
+            REQUEST_COUNT_PER_TRUSTEE * manifest.getTrustees().size(),
+            REQUEST_COUNT_PER_TRUSTEE),
         _ ->
             CompletableFuture.completedFuture(
                 Response.ofJson(Json.encode(observeSelf().result().report().orElseThrow()))));
@@ -117,11 +120,7 @@ private final Vertx vertx;
                         : "internal_error")
             .orElse(null);
     NodeReport report =
-        new NodeReport(
-            Release.VERSION,
-            findReadinessProblem().isEmpty(),
-            alarm,
-            clock.millis());
+        new NodeReport(Release.VERSION, findReadinessProblem().isEmpty(), alarm, clock.millis());
     PeerProbe.Result result = PeerProbe.Result.ofReport(report, OptionalLong.of(0));
     return ownObservation.updateAndGet(previous -> previous.withResult(result, report.timeMs()));
   }

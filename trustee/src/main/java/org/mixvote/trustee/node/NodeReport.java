@@ -2,7 +2,6 @@ package org.mixvote.trustee.node;
 
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
-import org.mixvote.common.Hash;
 import org.mixvote.common.MalformedDataException;
 
 /**
@@ -12,8 +11,7 @@ import org.mixvote.common.MalformedDataException;
  * @param alarm the name of the check that has stopped its trustee
  * @param timeMs the time of its own clock
  */
-public record NodeReport(
-     String release, boolean ready, @Nullable String alarm, long timeMs) {
+public record NodeReport(String release, boolean ready, @Nullable String alarm, long timeMs) {
   static final String PATH = "/health";
   static final int MAXIMUM_BYTE_COUNT = 1024;
 

@@ -2,7 +2,6 @@ package org.mixvote.trustee.node;
 
 import io.vertx.core.Vertx;
 import io.vertx.core.http.HttpClientOptions;
-import java.io.IOException;
 import java.net.URI;
 import java.time.Clock;
 import java.time.Duration;
@@ -11,7 +10,6 @@ import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 import org.mixvote.client.status.Health.State;
-import org.mixvote.common.Hash;
 import org.mixvote.election.json.Json;
 import org.mixvote.election.manifest.Manifest;
 import org.mixvote.election.participant.TrusteeId;
@@ -52,14 +50,13 @@ public final class PeerProbe implements AutoCloseable {
     }
   }
 
-  
   private final Clock clock;
   private final HttpEndpoint endpoint;
 
   public PeerProbe(
       Vertx vertx, Manifest manifest, Supplier<URI> url, NodeTls tls, TrusteeId peer, Clock clock) {
     this.clock = clock;
-    
+
     HttpClientOptions options =
         tls.configureClient(new HttpClientOptions(), manifest.getIdentity(peer).signingKey());
     endpoint = HttpEndpoint.openNode(vertx, url.get(), options, 1).followAddress(url);
@@ -86,7 +83,7 @@ public final class PeerProbe implements AutoCloseable {
   private Result evaluateResponse(Response response, long startTimeMs) {
     long roundTripMs = clock.millis() - startTimeMs;
     NodeReport report = Json.decodeIgnoringUnknownKeys(response.getBody(), NodeReport.class);
-    
+
     return Result.ofReport(
         report,
         roundTripMs > MAXIMUM_TIMED_ROUND_TRIP_MS
