@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Optional;
 import java.util.concurrent.FutureTask;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
 import org.mixvote.client.archive.ArchiveWriter;
 import org.mixvote.client.audit.Audit;
@@ -33,18 +34,21 @@ import org.mixvote.rehearsal.load.LoadResults;
 import org.mixvote.rehearsal.load.PrebuiltBallots;
 import org.mixvote.rehearsal.load.RowPlan;
 import org.mixvote.rehearsal.workload.Workload;
+import org.mixvote.rehearsal.workload.WorkloadElection;
 import org.mixvote.transport.Futures;
 import org.mixvote.transport.VertxFactory;
 
 /** Takes a deployment from its key ceremony through a workload to an audited result. */
 public final class ElectionDay implements AutoCloseable {
   private static final Duration CAST_TIMEOUT = Duration.ofSeconds(60);
+  private static final Duration CLOCK_POLL_INTERVAL = Duration.ofMillis(50);
 
   /** The points at which a harness can act; the rehearsal waits for its listener. */
   public enum Milestone {
     POLLS_OPENED,
     /** The workload's clock is 0. */
     WORKLOAD_STARTED,
+    /** From here on the board may close. */
     CLOSE_REQUESTED,
     POLLS_CLOSED,
     OUTCOME_REACHED
@@ -72,6 +76,7 @@ public final class ElectionDay implements AutoCloseable {
   private final BoardConnection board;
   private final BoardMonitor monitor;
   private final PollControl polls;
+  private final AtomicInteger invalidBallotCount = new AtomicInteger();
 
   /** Creates the clients; any step fails once nothing has changed for {@code stallTimeout}. */
   public ElectionDay(
@@ -116,29 +121,59 @@ public final class ElectionDay implements AutoCloseable {
               history,
               stallTimeout,
               progress);
+      WorkloadElection election = workload.getElection();
+      if (election.scheduledClose()) {
+        polls.scheduleClose(election.closeTimeMs());
+      }
       history.startClock();
       announceMilestone(Milestone.WORKLOAD_STARTED, history, listener);
-      load.sendTimelyRows();
-      announceMilestone(Milestone.CLOSE_REQUESTED, history, listener);
-      polls.closePolls();
-      announceMilestone(Milestone.POLLS_CLOSED, history, listener);
-      FutureTask<LoadResults> lateRows = new FutureTask<>(load::sendLateRows);
+      if (!election.scheduledClose()) {
+        load.sendTimelyRows();
+        announceMilestone(Milestone.CLOSE_REQUESTED, history, listener);
+        polls.closePolls();
+        announceMilestone(Milestone.POLLS_CLOSED, history, listener);
+      }
+      FutureTask<LoadResults> lateRows = new FutureTask<>(load::sendRemainingRows);
       Thread.ofPlatform().name("late-rows").daemon().start(lateRows);
       try {
+        long closeTimeMs =
+            election.scheduledClose()
+                ? awaitScheduledClose(history, listener)
+                : election.closeTimeMs();
         polls.awaitOutcome();
-        long closeToTallyMs = history.getTimeMicros() / 1000 - workload.getElection().closeTimeMs();
+        long closeToTallyMs = history.getTimeMicros() / 1000 - closeTimeMs;
         announceMilestone(Milestone.OUTCOME_REACHED, history, listener);
         LoadResults results = Futures.await(lateRows);
         progress.reportStep("checking every receipt");
         ReceiptAudit.Summary receipts =
             new ReceiptAudit(client, manifest, stallTimeout, progress)
-                .checkReceipts(plan, results, history);
-        return new Observations(manifest, plan, results, receipts, auditArchive())
+                .checkReceipts(results.getPlan(), results, history);
+        return new Observations(
+                manifest,
+                results.getPlan(),
+                invalidBallotCount.get(),
+                results,
+                receipts,
+                auditArchive())
             .buildReport(precomputationMs, closeToTallyMs);
       } finally {
         lateRows.cancel(/* mayInterruptIfRunning= */ true);
       }
     }
+  }
+
+  /** Moves the running workload's scheduled close, without waiting for the board. */
+  public void postponeClose(int closeTimeMs) {
+    polls.postponeClose(closeTimeMs);
+  }
+
+  /** Makes the tally check expect one more invalid ballot, from a voter outside the workload. */
+  public void expectInvalidBallot() {
+    invalidBallotCount.incrementAndGet();
+  }
+
+  public VoterClient getClient() {
+    return client;
   }
 
   /** Runs an election whose ballots are not known in advance, and audits its archive. */
@@ -168,7 +203,20 @@ public final class ElectionDay implements AutoCloseable {
     return Duration.ofNanos(System.nanoTime() - startNanos);
   }
 
-  /** Ballots are built after the opening, because only that makes the election key final. */
+  /** Returns the final closing time on the workload's clock, once polls have closed. */
+  private long awaitScheduledClose(History history, Consumer<Milestone> listener)
+      throws IOException, InterruptedException {
+    long skewMs = manifest.getTimeouts().clockSkewMs();
+    while (history.getTimeMicros() / 1000 < polls.getScheduledCloseTimeMs() - skewMs) {
+      Thread.sleep(CLOCK_POLL_INTERVAL);
+    }
+    announceMilestone(Milestone.CLOSE_REQUESTED, history, listener);
+    polls.awaitScheduledClose();
+    announceMilestone(Milestone.POLLS_CLOSED, history, listener);
+    return polls.getScheduledCloseTimeMs();
+  }
+
+  /** Ballots are built after the opening, because only then do replicas state the election key. */
   private PrebuiltBallots openPolls(RowPlan plan) throws IOException, InterruptedException {
     progress.reportStep("encrypting " + plan.streamCastRows().count() + " ballots");
     polls.openPolls();

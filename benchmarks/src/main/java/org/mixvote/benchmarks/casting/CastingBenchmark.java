@@ -116,7 +116,7 @@ public final class CastingBenchmark implements AutoCloseable {
     List<WorkloadQuestion> questions =
         List.of(new WorkloadQuestion("bridge", List.of("yes", "no")));
     return RehearsalElection.create(
-        new WorkloadElection(rollSize, true, 0, 0, questions),
+        new WorkloadElection(rollSize, true, 0, false, 0, questions),
         replicaCount,
         MIXER_COUNT,
         Timeouts.DEFAULT);

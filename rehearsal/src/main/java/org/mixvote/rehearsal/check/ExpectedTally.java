@@ -13,9 +13,9 @@ final class ExpectedTally {
 
   /** Describes how the audited tally, which is empty if nothing was decrypted, is wrong. */
   static Optional<String> findMismatch(
-      RowPlan plan, int minimumBallotCount, Optional<Tally> audited) {
+      RowPlan plan, int invalidBallotCount, int minimumBallotCount, Optional<Tally> audited) {
     Optional<Tally> expected =
-        Optional.of(computeTally(plan))
+        Optional.of(computeTally(plan, invalidBallotCount))
             .filter(tally -> tally.countedBallotCount() >= minimumBallotCount);
     return audited.equals(expected)
         ? Optional.empty()
@@ -26,7 +26,7 @@ final class ExpectedTally {
                     expected.map(Tally::toString).orElse("too few ballots")));
   }
 
-  private static Tally computeTally(RowPlan plan) {
+  private static Tally computeTally(RowPlan plan, int invalidBallotCount) {
     List<long[]> countsByAnswer =
         plan.getWorkload().getElection().questions().stream()
             .map(question -> new long[question.choices().size() + 1])
@@ -40,8 +40,8 @@ final class ExpectedTally {
               }
             });
     return new Tally(
-        plan.streamCountedRows().count(),
-        /* invalidBallotCount= */ 0,
+        plan.streamCountedRows().count() + invalidBallotCount,
+        invalidBallotCount,
         countsByAnswer.stream()
             .map(
                 counts ->

@@ -15,6 +15,7 @@ import org.mixvote.rehearsal.load.RowPlan;
 public record Observations(
     Manifest manifest,
     RowPlan plan,
+    int invalidBallotCount,
     LoadResults load,
     ReceiptAudit.Summary receipts,
     AuditReport audit) {
@@ -50,7 +51,10 @@ public record Observations(
         .flatMap(
             election ->
                 ExpectedTally.findMismatch(
-                    plan, manifest.getMinimumBallotCount(), election.transcript().tally()))
+                    plan,
+                    invalidBallotCount,
+                    manifest.getMinimumBallotCount(),
+                    election.transcript().tally()))
         .ifPresent(failures::add);
     IntSummaryStatistics wrongRows =
         IntStream.range(0, plan.getWorkload().getRowCount())

@@ -76,10 +76,13 @@ public final class LoadGenerator {
     sendRowsUntil(() -> scheduler.canClosePolls(getTimeMs()));
   }
 
-  /** Sends the remaining rows, which requires that polls have closed, and waits for them. */
-  public LoadResults sendLateRows() throws IOException, InterruptedException {
+  /** Sends the remaining rows and waits for them. Polls must have closed, or do so on schedule. */
+  public LoadResults sendRemainingRows() throws IOException, InterruptedException {
     scheduler.markPollsClosed();
     sendRowsUntil(() -> resolvedRowCount == plan.getWorkload().getRowCount());
+    if (plan.getWorkload().getElection().scheduledClose()) {
+      results.markLateRows();
+    }
     return results;
   }
 

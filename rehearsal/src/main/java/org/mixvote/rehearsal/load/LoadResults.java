@@ -1,22 +1,31 @@
 package org.mixvote.rehearsal.load;
 
 import java.util.Arrays;
+import java.util.BitSet;
 import org.HdrHistogram.Histogram;
 import org.mixvote.client.voting.CastOutcome;
+import org.mixvote.election.state.rejection.RejectionCode;
 
 /** The final outcome of each row, and the latency of the casts that were saved. */
 public final class LoadResults {
   private static final long UNCONFIRMED = -1;
   private static final long REFUSED = -2;
 
-  private final RowPlan plan;
+  private final BitSet rowsRefusedAsClosed = new BitSet();
   private final long[] logIndexes;
   private final Histogram latencyMicros = new Histogram(/* numberOfSignificantValueDigits= */ 3);
+
+  private RowPlan plan;
 
   LoadResults(RowPlan plan) {
     this.plan = plan;
     logIndexes = new long[plan.getWorkload().getRowCount()];
     Arrays.fill(logIndexes, UNCONFIRMED);
+  }
+
+  /** Returns the plan, in which the rows that missed a scheduled close are late. */
+  public RowPlan getPlan() {
+    return plan;
   }
 
   public boolean isSaved(int rowIndex) {
@@ -42,6 +51,11 @@ public final class LoadResults {
     return Math.round(latencyMicros.getValueAtPercentile(percentile) / 100.0) / 10.0;
   }
 
+  /** Must follow the last outcome of a workload with a scheduled close. */
+  void markLateRows() {
+    plan = new RowPlan(plan.getWorkload(), rowsRefusedAsClosed::get);
+  }
+
   long getSavedCastCount() {
     return latencyMicros.getTotalCount();
   }
@@ -49,6 +63,10 @@ public final class LoadResults {
   void recordFinalOutcome(int rowIndex, long timeMicros, CastOutcome outcome) {
     logIndexes[rowIndex] =
         outcome instanceof CastOutcome.Saved saved ? saved.receipt().getLogIndex() : REFUSED;
+    if (outcome instanceof CastOutcome.Refused refused
+        && refused.code().equals(RejectionCode.POLLS_CLOSED.getName())) {
+      rowsRefusedAsClosed.set(rowIndex);
+    }
     if (plan.isCast(rowIndex) && isSaved(rowIndex)) {
       latencyMicros.recordValue(timeMicros - 1000L * plan.getWorkload().getTimeMs(rowIndex));
     }

@@ -1,6 +1,7 @@
 package org.mixvote.rehearsal.load;
 
 import java.util.Arrays;
+import java.util.function.IntPredicate;
 import java.util.function.IntUnaryOperator;
 import java.util.stream.IntStream;
 import org.mixvote.rehearsal.workload.Action;
@@ -14,13 +15,20 @@ public final class RowPlan {
   static final int NO_ROW = -1;
 
   private final Workload workload;
+  private final IntPredicate missesClose;
   private final int[] dueTimesMs;
   private final int[] ballotRows;
   private final int[] replacedRows;
   private final int[] countedRowsByVoter;
 
   public RowPlan(Workload workload) {
+    this(workload, _ -> false);
+  }
+
+  /** {@code missesClose} selects the late rows of a workload with a scheduled close. */
+  RowPlan(Workload workload, IntPredicate missesClose) {
     this.workload = workload;
+    this.missesClose = missesClose;
     int rollSize = workload.getElection().rollSize();
     dueTimesMs = new int[workload.getRowCount()];
     ballotRows = new int[workload.getRowCount()];
@@ -85,7 +93,9 @@ public final class RowPlan {
   }
 
   boolean isLate(int rowIndex) {
-    return dueTimesMs[rowIndex] >= workload.getElection().closeTimeMs();
+    return workload.getElection().scheduledClose()
+        ? missesClose.test(rowIndex)
+        : dueTimesMs[rowIndex] >= workload.getElection().closeTimeMs();
   }
 
   /** Returns the cast row whose bytes {@code rowIndex} sends. */

@@ -33,6 +33,7 @@ public record RehearsalElection(
     List<KeyFile> mixerKeys,
     List<Registrar> registrars) {
   private static final int REGISTRAR_COUNT = 2;
+  private static final long SUSPENSION_WINDOW_MS = 60_000;
 
   /** A rehearsal has roll indexes, but no people to assign to them. */
   private static final Hash NO_ASSIGNMENT = Hash.compute();
@@ -106,7 +107,7 @@ public record RehearsalElection(
         ManifestBuilder.DEFAULT_MINIMUM_BALLOT_COUNT,
         /* rehearsal= */ true,
         timeouts,
-        RuleSettings.createForRehearsal(openingTime));
+        RuleSettings.createForRehearsal(openingTime).withSuspensionWindowMs(SUSPENSION_WINDOW_MS));
   }
 
   private static List<KeyFile> generateKeys(Role role, int count) {

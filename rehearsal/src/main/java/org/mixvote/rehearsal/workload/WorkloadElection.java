@@ -3,11 +3,16 @@ package org.mixvote.rehearsal.workload;
 import java.util.List;
 import java.util.stream.Stream;
 
-/** The content of a workload's {@code election.json}. Times count from the opening of polls. */
+/**
+ * The content of a workload's {@code election.json}. Times count from the opening of polls.
+ *
+ * @param scheduledClose whether the board closes at {@code closeTimeMs}, whatever is pending
+ */
 public record WorkloadElection(
     int rollSize,
     boolean revotingAllowed,
     int closeTimeMs,
+    boolean scheduledClose,
     long revoteIntervalMs,
     List<WorkloadQuestion> questions) {
 

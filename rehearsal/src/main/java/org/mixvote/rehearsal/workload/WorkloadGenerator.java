@@ -78,7 +78,7 @@ public final class WorkloadGenerator {
     for (int index = 0; index < Math.ceilDiv(voterCount, VOTERS_PER_LATE_CAST); index++) {
       addCast(random.nextInt(voterCount));
     }
-    return builder.build(new WorkloadElection(voterCount, true, closeTimeMs, 0, QUESTIONS));
+    return builder.build(new WorkloadElection(voterCount, true, closeTimeMs, false, 0, QUESTIONS));
   }
 
   /** Chooses by a power law: the earliest hundredth of the voters gets a tenth of the choices. */

@@ -68,6 +68,7 @@ public final class WorkloadReader {
         root.getField("roll_size").toInteger(1, Roll.MAXIMUM_SIZE),
         root.getField("revoting_allowed").toBoolean(),
         root.getField("close_time_ms").toInteger(0, Integer.MAX_VALUE),
+        root.findField("scheduled_close").map(Document::toBoolean).orElse(false),
         root.findField("revote_interval_ms")
             .map(interval -> (long) interval.toInteger(0, Integer.MAX_VALUE))
             .orElse(ManifestBuilder.DEFAULT_REVOTE_INTERVAL_MS),

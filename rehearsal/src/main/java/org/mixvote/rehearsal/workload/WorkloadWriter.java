@@ -36,6 +36,7 @@ public final class WorkloadWriter {
             .put("roll_size", election.rollSize())
             .put("revoting_allowed", election.revotingAllowed())
             .put("close_time_ms", election.closeTimeMs())
+            .put("scheduled_close", election.scheduledClose())
             .put("revote_interval_ms", election.revoteIntervalMs());
     root.set("questions", mapper.valueToTree(election.questions()));
     return root.toPrettyString() + "\n";

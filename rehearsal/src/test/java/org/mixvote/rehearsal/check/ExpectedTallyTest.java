@@ -28,11 +28,12 @@ class ExpectedTallyTest {
         Optional.of(new Tally(2, 0, List.of(new QuestionTally(List.of(yes, no), blank))));
     Optional<Tally> swapped =
         Optional.of(new Tally(2, 0, List.of(new QuestionTally(List.of(no, yes), blank))));
-    assertThat(ExpectedTally.findMismatch(plan, 2, correct)).isEmpty();
-    assertThat(ExpectedTally.findMismatch(plan, 2, swapped)).isPresent();
-    assertThat(ExpectedTally.findMismatch(plan, 2, Optional.empty()).orElseThrow())
+    assertThat(ExpectedTally.findMismatch(plan, 0, 2, correct)).isEmpty();
+    assertThat(ExpectedTally.findMismatch(plan, 0, 2, swapped)).isPresent();
+    assertThat(ExpectedTally.findMismatch(plan, 0, 2, Optional.empty()).orElseThrow())
         .contains("found too few");
-    assertThat(ExpectedTally.findMismatch(plan, 3, Optional.empty())).isEmpty();
-    assertThat(ExpectedTally.findMismatch(plan, 3, correct).orElseThrow()).contains("give too few");
+    assertThat(ExpectedTally.findMismatch(plan, 0, 3, Optional.empty())).isEmpty();
+    assertThat(ExpectedTally.findMismatch(plan, 0, 3, correct).orElseThrow())
+        .contains("give too few");
   }
 }

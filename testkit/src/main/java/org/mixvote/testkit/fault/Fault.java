@@ -24,6 +24,8 @@ public record Fault(
     @Nullable Integer delayAfterKillMs,
     @Nullable Double timeoutFraction,
     @Nullable Integer pendingBallotCount,
+    @Nullable Integer closeTimeMs,
+    @Nullable Integer voter,
     boolean requiresRejoin,
     boolean preferLeader,
     boolean dropUnsyncedWrites) {
@@ -46,7 +48,8 @@ public record Fault(
     return switch (action) {
       case KILL, PAUSE, PARTITION, FILL_DISK -> true;
       case STALL -> timeoutFraction == null;
-      case RESTART, SNAPSHOT_DISK, WITHHOLD, CHEAT, RUN_TWICE, FLOOD -> false;
+      case RESTART, SNAPSHOT_DISK, WITHHOLD, CHEAT, RUN_TWICE, FLOOD, POSTPONE, MARK_BALLOT ->
+          false;
     };
   }
 }

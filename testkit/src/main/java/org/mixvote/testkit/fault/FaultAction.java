@@ -12,7 +12,14 @@ public enum FaultAction {
   CHEAT,
   FILL_DISK,
   RUN_TWICE,
-  FLOOD;
+  FLOOD,
+  POSTPONE,
+  MARK_BALLOT;
+
+  /** Returns whether operators or voters perform the action, so that it concerns no node. */
+  public boolean isClientAction() {
+    return this == POSTPONE || this == MARK_BALLOT;
+  }
 
   /** Returns whether the node's own code deviates from the protocol. */
   public boolean isByzantine() {

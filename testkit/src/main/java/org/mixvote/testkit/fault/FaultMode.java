@@ -14,6 +14,8 @@ public enum FaultMode {
   DECRYPT_UNMIXED_BALLOTS(Operation.SHUFFLE),
   INVALID_DEAL(Operation.DEAL),
   FALSE_COMPLAINT(Operation.DEAL),
+  LATE_COMPLAINT(Operation.DEAL),
+  STRETCH_TICKS(Operation.PROPOSAL),
   STALL_RELAY(Operation.RELAY),
   CORRUPT_RELAY(Operation.RELAY),
   SLOW_RELAY(Operation.RELAY),

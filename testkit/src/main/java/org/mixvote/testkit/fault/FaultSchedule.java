@@ -13,6 +13,7 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.mixvote.administration.input.Document;
 import org.mixvote.election.manifest.Manifest;
+import org.mixvote.election.manifest.Roll;
 import org.mixvote.election.participant.Role;
 
 /** The content of a workload's {@code faults.json}. */
@@ -61,7 +62,10 @@ public record FaultSchedule(int replicaCount, int mixerCount, List<Fault> faults
         root.findField("faults")
             .map(list -> list.toList(0, MAXIMUM_FAULT_COUNT))
             .orElse(List.of())) {
-      Role role = parseConstant(fault.getField("role"), Role.REPLICA, Role.MIXER);
+      Role role =
+          parseAction(fault).isClientAction()
+              ? Role.REPLICA
+              : parseConstant(fault.getField("role"), Role.REPLICA, Role.MIXER);
       faults.add(
           parseFault(fault, faults.size(), role, role == Role.MIXER ? mixerCount : replicaCount));
     }
@@ -70,7 +74,10 @@ public record FaultSchedule(int replicaCount, int mixerCount, List<Fault> faults
 
   private static Fault parseFault(Document fault, int faultIndex, Role role, int nodeCount) {
     FaultPhase phase = parseConstant(fault.getField("phase"), FaultPhase.values());
-    FaultAction action = parseConstant(fault.getField("action"), FaultAction.values());
+    FaultAction action = parseAction(fault);
+    if (action.isClientAction() && phase != FaultPhase.VOTING) {
+      throw fault.getField("phase").createError("voting for an action without a node");
+    }
     if (action == FaultAction.RUN_TWICE && role != Role.MIXER) {
       throw fault.getField("role").createError("mixer for the action run_twice");
     }
@@ -86,7 +93,7 @@ public record FaultSchedule(int replicaCount, int mixerCount, List<Fault> faults
         phase,
         Objects.requireNonNullElse(findInteger(fault, "time_ms"), 0),
         role,
-        fault.getField("index").toInteger(0, nodeCount - 1),
+        action.isClientAction() ? 0 : fault.getField("index").toInteger(0, nodeCount - 1),
         action,
         parseMode(fault, action, phase),
         fault
@@ -106,9 +113,19 @@ public record FaultSchedule(int replicaCount, int mixerCount, List<Fault> faults
         action == FaultAction.RESTART ? findInteger(fault, "delay_after_kill_ms") : null,
         fault.findField("timeout_fraction").map(value -> value.toDouble(0, 100)).orElse(null),
         pendingBallotCount,
+        action == FaultAction.POSTPONE
+            ? fault.getField("close_time_ms").toInteger(0, Integer.MAX_VALUE)
+            : null,
+        action == FaultAction.MARK_BALLOT
+            ? fault.getField("voter").toInteger(0, Roll.MAXIMUM_SIZE - 1)
+            : null,
         fault.findField("requires_rejoin").map(Document::toBoolean).orElse(false),
         fault.findField("prefer_leader").map(Document::toBoolean).orElse(false),
         fault.findField("drop_unsynced_writes").map(Document::toBoolean).orElse(false));
+  }
+
+  private static FaultAction parseAction(Document fault) {
+    return parseConstant(fault.getField("action"), FaultAction.values());
   }
 
   private static @Nullable FaultMode parseMode(

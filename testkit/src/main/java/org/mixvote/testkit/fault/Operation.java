@@ -2,9 +2,12 @@ package org.mixvote.testkit.fault;
 
 import org.mixvote.election.participant.Role;
 
-/** A step of a trustee. All but {@code RELAY} end with a log entry. */
+/**
+ * A step of a node. All but {@code PROPOSAL} and {@code RELAY} end with its trustee's log entry.
+ */
 public enum Operation {
   DEAL(FaultPhase.CEREMONY),
+  PROPOSAL(FaultPhase.VOTING),
   SHUFFLE(FaultPhase.MIXING),
   VERDICT(FaultPhase.MIXING),
   RELAY(FaultPhase.MIXING),

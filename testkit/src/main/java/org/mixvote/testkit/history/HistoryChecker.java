@@ -5,6 +5,8 @@ import com.fasterxml.jackson.databind.json.JsonMapper;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Set;
+import java.util.stream.Collectors;
 import org.mixvote.testkit.history.format.Archive;
 import org.mixvote.testkit.history.format.Entry;
 import org.mixvote.testkit.history.format.Tally;
@@ -42,7 +44,8 @@ public final class HistoryChecker {
   private void checkRun() throws IOException {
     LogChecker log = new LogChecker(archive, violations);
     VoterChecker voters = new VoterChecker(election, log, violations);
-    List<List<Integer>> answers = voters.checkHistory(directory.resolve("history.jsonl"));
+    List<List<Integer>> answers =
+        voters.checkHistory(directory.resolve("history.jsonl"), listMarkingVoters());
     log.checkReaders(directory.resolve("checkpoints.jsonl"), voters.outcomeEpochTimeMs);
     List<Trustee> honestTrustees = listHonestTrustees();
     for (Trustee trustee : honestTrustees) {
@@ -86,10 +89,19 @@ public final class HistoryChecker {
         >= archive.getQuorumSize();
   }
 
+  private JsonNode readFaults() throws IOException {
+    return new JsonMapper().readTree(directory.resolve("faults-fired.json").toFile());
+  }
+
+  private Set<Integer> listMarkingVoters() throws IOException {
+    return readFaults().path("faults").findValues("voter").stream()
+        .map(JsonNode::asInt)
+        .collect(Collectors.toSet());
+  }
+
   private List<Trustee> listHonestTrustees() throws IOException {
     List<Trustee> trustees = archive.listTrustees(Trustee.MIXER, Trustee.REPLICA);
-    JsonNode faults = new JsonMapper().readTree(directory.resolve("faults-fired.json").toFile());
-    for (JsonNode node : faults.required("byzantine_nodes")) {
+    for (JsonNode node : readFaults().required("byzantine_nodes")) {
       trustees.remove(new Trustee(node.required("role").asText(), node.required("index").asInt()));
     }
     return trustees;

@@ -36,8 +36,11 @@ final class VoterChecker {
     this.violations = violations;
   }
 
-  /** Checks the history, and returns the answers of each voter's latest logged cast. */
-  List<List<Integer>> checkHistory(Path file) throws IOException {
+  /**
+   * Checks the history, and returns the answers of each voter's latest logged cast. A ballot of
+   * {@code markingVoters} has none, which makes it invalid.
+   */
+  List<List<Integer>> checkHistory(Path file, Set<Integer> markingVoters) throws IOException {
     if (Files.exists(file)) {
       EventFile.readEvents(file, this::checkEvent);
     }
@@ -46,7 +49,11 @@ final class VoterChecker {
     }
     Map<Integer, Cast> latestCasts = new HashMap<>();
     for (Entry ballot : election.listEntries(Entry.BALLOT)) {
-      Cast cast = castsByBallotId.get(ballot.computeId());
+      int voter = ballot.openBody().readInteger(4);
+      Cast cast =
+          markingVoters.contains(voter)
+              ? new Cast(0, voter, List.of())
+              : castsByBallotId.get(ballot.computeId());
       violations.require(cast != null, Check.BALLOT_NOT_SENT, ballot);
       if (cast != null
           && violations.require(

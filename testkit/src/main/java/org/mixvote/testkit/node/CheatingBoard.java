@@ -1,9 +1,11 @@
 package org.mixvote.testkit.node;
 
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.SequencedMap;
 import java.util.concurrent.CompletableFuture;
@@ -31,9 +33,12 @@ import org.mixvote.election.verification.BlobRecords;
 import org.mixvote.testkit.fault.Fault;
 import org.mixvote.testkit.fault.FaultMode;
 import org.mixvote.tlog.blob.Blob;
+import org.mixvote.transport.Futures;
 
 /** Falsifies or adds entries, and confirms each cheat once the board has answered it. */
 final class CheatingBoard extends ForwardingBoard {
+
+  private static final Duration KEY_POLL_INTERVAL = Duration.ofMillis(20);
 
   private final RecordingBoard recorder;
   private final Supplier<CheatingProver> prover;
@@ -69,6 +74,11 @@ final class CheatingBoard extends ForwardingBoard {
               .submitMessage(createFalseComplaint())
               .handle((_, _) -> message)
               .thenComposeAsync(delegate::submitMessage, BLOCKING_EXECUTOR);
+      case ConfirmationMessage _ when selection.test(FaultMode.LATE_COMPLAINT) ->
+          delegate
+              .submitMessage(message)
+              .thenCompose(_ -> Futures.callAsync(this::awaitLateComplaint, BLOCKING_EXECUTOR))
+              .thenComposeAsync(delegate::submitMessage, BLOCKING_EXECUTOR);
       case ShuffleMessage shuffle when selection.test(FaultMode.EQUIVOCATE) ->
           submitTwoShuffles(shuffle);
       case VerdictMessage verdict when selection.test(FaultMode.FALSE_VERDICT) ->
@@ -88,11 +98,28 @@ final class CheatingBoard extends ForwardingBoard {
             .filter(deal -> deal.getKey() != self.index())
             .findFirst()
             .orElseGet(deals::firstEntry);
+    return createComplaint(accused.getKey(), accused.getValue());
+  }
+
+  /** Waits until both keys are confirmed, and accuses this trustee's own deal. */
+  private ComplaintMessage awaitLateComplaint() throws InterruptedException {
+    while (context.getSnapshot().getElectionKey().isEmpty()) {
+      Thread.sleep(KEY_POLL_INTERVAL);
+    }
+    TrusteeId self = context.getSelf();
+    return createComplaint(
+        self.index(),
+        Objects.requireNonNull(
+            context.getSnapshot().getCeremony(self.role()).getDeals().get(self.index())));
+  }
+
+  private ComplaintMessage createComplaint(int dealerIndex, Deal deal) {
+    TrusteeId self = context.getSelf();
     return new ComplaintMessage(
         Complaint.create(
             context.getManifest().getDkgParameters(self.role()),
-            accused.getKey(),
-            accused.getValue(),
+            dealerIndex,
+            deal,
             self.index(),
             context.getKey().getDecryptionKey()));
   }

@@ -9,6 +9,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import org.mixvote.common.Hash;
 import org.mixvote.crypto.decryption.ProvenShare;
 import org.mixvote.crypto.decryption.ThresholdDecryption;
+import org.mixvote.crypto.dkg.Complaint;
 import org.mixvote.crypto.dkg.Deal;
 import org.mixvote.crypto.dkg.DkgParameters;
 import org.mixvote.crypto.elgamal.Ciphertext;
@@ -51,7 +52,9 @@ final class CheatingProver extends ForwardingProver {
   public Deal createDeal() {
     Optional<Fault> fault = findFault(FaultMode.INVALID_DEAL);
     if (fault.isEmpty()) {
-      return delegate.createDeal();
+      return findFault(FaultMode.LATE_COMPLAINT).isPresent()
+          ? createSelfCheatingDeal()
+          : delegate.createDeal();
     }
     context.getHarness().confirmFault(fault.get());
     DkgParameters parameters = context.getManifest().getDkgParameters(context.getSelf().role());
@@ -62,6 +65,14 @@ final class CheatingProver extends ForwardingProver {
         Collections.nCopies(parameters.threshold(), secret),
         Collections.nCopies(parameters.getMemberCount(), Scalar.ONE),
         secret);
+  }
+
+  /** A late complainer first confirms the key. */
+  @Override
+  public List<Complaint> createComplaints(Map<Integer, Deal> deals) {
+    return findFault(FaultMode.LATE_COMPLAINT).isPresent()
+        ? List.of()
+        : delegate.createComplaints(deals);
   }
 
   @Override
@@ -136,6 +147,18 @@ final class CheatingProver extends ForwardingProver {
             CiphertextList.decode(snapshot.cascade().orElseThrow().getInput()),
             shard)
         .orElseThrow();
+  }
+
+  /** Returns a deal of a constant polynomial in which only the dealer's own share is invalid. */
+  private Deal createSelfCheatingDeal() {
+    DkgParameters parameters = context.getManifest().getDkgParameters(context.getSelf().role());
+    Scalar secret = deriveSecret();
+    List<Scalar> coefficients =
+        new ArrayList<>(Collections.nCopies(parameters.threshold(), Scalar.ZERO));
+    coefficients.set(0, secret);
+    List<Scalar> shares = new ArrayList<>(Collections.nCopies(parameters.getMemberCount(), secret));
+    shares.set(context.getSelf().index(), Scalar.ONE);
+    return Deal.fromSecrets(parameters, context.getSelf().index(), coefficients, shares, secret);
   }
 
   private Optional<CiphertextList> findRejectedOutput() {

@@ -15,6 +15,7 @@ import org.mixvote.board.message.Proposal;
 import org.mixvote.board.state.SubmissionResult;
 import org.mixvote.common.Hash;
 import org.mixvote.testkit.fault.Fault;
+import org.mixvote.testkit.fault.FaultMode;
 import org.mixvote.tlog.checkpoint.CertifiedCheckpoint;
 
 /**
@@ -27,6 +28,7 @@ final class StallingHost implements ReplicaHost {
   private final ScheduledExecutorService timer =
       Executors.newSingleThreadScheduledExecutor(
           Thread.ofPlatform().name("stall").daemon().factory());
+  private boolean hasStretchedTick;
 
   StallingHost(ReplicaHost delegate, NodeContext context) {
     this.delegate = delegate;
@@ -45,7 +47,13 @@ final class StallingHost implements ReplicaHost {
 
   @Override
   public long getWallTimeMillis() {
-    return delegate.getWallTimeMillis();
+    long timeMs = delegate.getWallTimeMillis();
+    if (context.getHarness().findFault(FaultMode.STRETCH_TICKS).isEmpty()) {
+      return timeMs;
+    }
+    // The clock stands still, and then jumps across 80% of the range that peers accept.
+    long jumpMs = context.getManifest().getTimeouts().clockSkewMs() * 8 / 5;
+    return timeMs - timeMs % jumpMs + jumpMs / 2;
   }
 
   @Override
@@ -74,6 +82,11 @@ final class StallingHost implements ReplicaHost {
   }
 
   private void sendUnlessStalled(Message message, Runnable sender) {
+    if (message instanceof Proposal && !hasStretchedTick) {
+      Optional<Fault> fault = context.getHarness().findFault(FaultMode.STRETCH_TICKS);
+      hasStretchedTick = fault.isPresent();
+      fault.ifPresent(present -> timer.execute(() -> context.getHarness().confirmFault(present)));
+    }
     Optional<Fault> stall = context.getHarness().findStall();
     if (stall.isEmpty() || !(message instanceof ConsensusMessage || message instanceof Forward)) {
       sender.run();

@@ -31,6 +31,8 @@ import org.mixvote.rehearsal.cluster.ClusterDirectory;
  * @param omittedMixers exactly the mixers without an accepted shuffle
  * @param awaitedNodes unless empty, exactly the nodes that the status named during one long wait
  * @param expiredLeaseCount if present, exactly how many leases expired
+ * @param maximumLeaseOverrunMs if present, how much longer than its duration an expired first lease
+ *     may last
  * @param casting what voters must have experienced while they cast
  */
 record Expectations(
@@ -40,6 +42,8 @@ record Expectations(
     Set<String> omittedMixers,
     Set<String> awaitedNodes,
     Optional<Integer> expiredLeaseCount,
+    Optional<Integer> maximumLeaseOverrunMs,
+    Optional<Integer> refusedCastCount,
     CastingExpectations casting) {
   private static final int MAXIMUM_NODE_COUNT =
       Manifest.MAXIMUM_MIXER_COUNT + Manifest.MAXIMUM_REPLICA_COUNT;
@@ -53,6 +57,8 @@ record Expectations(
             "omitted_mixers",
             "awaited_nodes",
             "expired_lease_count",
+            "maximum_lease_overrun_ms",
+            "refused_cast_count",
             "refusal_seconds",
             "maximum_receipt_gap_ms"));
     return new Expectations(
@@ -61,9 +67,9 @@ record Expectations(
         parseNodes(expected, "removed_dealers"),
         parseNodes(expected, "omitted_mixers"),
         parseNodes(expected, "awaited_nodes"),
-        expected
-            .findField("expired_lease_count")
-            .map(count -> count.toInteger(0, Integer.MAX_VALUE)),
+        findInteger(expected, "expired_lease_count"),
+        findInteger(expected, "maximum_lease_overrun_ms"),
+        findInteger(expected, "refused_cast_count"),
         CastingExpectations.parseExpectations(expected));
   }
 
@@ -89,6 +95,11 @@ record Expectations(
     RehearsalReport rehearsal = report.rehearsal();
     if (rehearsal != null) {
       findMismatch("outcome", rehearsal.outcome(), outcome).ifPresent(failures::add);
+      refusedCastCount
+          .flatMap(
+              count ->
+                  findMismatch("refused_cast_count", rehearsal.refusedCastCount(), (long) count))
+          .ifPresent(failures::add);
       try (BoardSource archive = BoardSource.openDirectory(directory.getArchiveDirectory())) {
         Audit.auditBoard(archive, Hash.fromHex(rehearsal.electionId()), (_, _, _) -> {})
             .election()
@@ -120,6 +131,7 @@ record Expectations(
                 .filter(LeaseRecord::hasExpired)
                 .count();
     return Stream.of(
+            maximumLeaseOverrunMs.flatMap(limitMs -> findLeaseOverrun(snapshot, limitMs)),
             expiredLeaseCount.flatMap(
                 expected -> findMismatch("expired_lease_count", expiryCount, expected)),
             findMismatch(
@@ -137,6 +149,20 @@ record Expectations(
                 replicaShuffleFloor))
         .flatMap(Optional::stream)
         .toList();
+  }
+
+  private static Optional<String> findLeaseOverrun(ElectionSnapshot snapshot, int limitMs) {
+    long durationMs = snapshot.manifest().computeLeaseDurationMs(snapshot.turnout().voterCount());
+    return snapshot.cascade().orElseThrow().getLeaseHistory().stream()
+        .filter(step -> step.hasExpired() && step.lease().attempt() == 1)
+        .map(step -> step.endTimeMs().orElseThrow() - step.lease().startTimeMs())
+        .filter(elapsedMs -> elapsedMs > durationMs + limitMs)
+        .findFirst()
+        .map(elapsedMs -> "a lease of %s ms expired after %s ms".formatted(durationMs, elapsedMs));
+  }
+
+  private static Optional<Integer> findInteger(Document expected, String key) {
+    return expected.findField(key).map(value -> value.toInteger(0, Integer.MAX_VALUE));
   }
 
   private static Optional<String> findMismatch(String name, Object actual, Object expected) {

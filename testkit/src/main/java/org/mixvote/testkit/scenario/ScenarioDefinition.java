@@ -75,13 +75,14 @@ record ScenarioDefinition(Path file, Load load, Expectations expectations) {
     return expectations.listFailures(report, new ClusterDirectory(dataDirectory));
   }
 
-  /** Returns the load of {@link #parseVotes} under the revoting rules that {@code load} sets. */
+  /** Returns the load of {@link #parseVotes} under the rules that {@code load} sets. */
   private static Load parseLoad(Document load) {
     Load votes = parseVotes(load);
     JsonMapper mapper = new JsonMapper();
     ObjectNode rules = mapper.createObjectNode();
-    load.findField("revoting_allowed")
-        .ifPresent(value -> rules.put("revoting_allowed", value.toBoolean()));
+    for (String key : List.of("revoting_allowed", "scheduled_close")) {
+      load.findField(key).ifPresent(value -> rules.put(key, value.toBoolean()));
+    }
     load.findField("revote_interval_ms")
         .ifPresent(value -> rules.put("revote_interval_ms", value.toInteger(0, Integer.MAX_VALUE)));
     return directory -> {

@@ -18,6 +18,7 @@ import org.mixvote.cli.ErrorReporter;
 import org.mixvote.client.archive.ArchiveWriter;
 import org.mixvote.client.board.BoardSource;
 import org.mixvote.client.status.ElectionStatus;
+import org.mixvote.common.MalformedDataException;
 import org.mixvote.common.VerificationException;
 import org.mixvote.crypto.ballot.Ballot;
 import org.mixvote.election.manifest.Manifest;
@@ -35,6 +36,7 @@ import org.mixvote.rehearsal.setup.RehearsalElection;
 import org.mixvote.rehearsal.workload.Workload;
 import org.mixvote.rehearsal.workload.WorkloadReader;
 import org.mixvote.replica.Replica;
+import org.mixvote.testkit.fault.FaultAction;
 import org.mixvote.testkit.fault.FaultPhase;
 import org.mixvote.testkit.fault.FaultSchedule;
 import org.mixvote.testkit.history.HistoryChecker;
@@ -61,6 +63,7 @@ final class ScenarioRun {
   private static final int ABANDONED_ATTEMPT = 4;
 
   private final ClusterDirectory directory;
+  private final ScenarioCluster cluster;
   private final LocalDeployment deployment;
   private final Manifest manifest;
   private final ClusterObserver observer;
@@ -82,6 +85,7 @@ final class ScenarioRun {
       Progress progress) {
     this.directory = directory;
     this.progress = progress;
+    this.cluster = cluster;
     deployment = cluster.getDeployment();
     manifest = deployment.getElection().manifest();
     observer = cluster.getObserver();
@@ -95,6 +99,11 @@ final class ScenarioRun {
       throws IOException, InterruptedException {
     Workload workload = WorkloadReader.readWorkload(workloadDirectory);
     FaultSchedule schedule = FaultSchedule.readSchedule(workloadDirectory);
+    if (!workload.getElection().scheduledClose()
+        && schedule.faults().stream().anyMatch(fault -> fault.action() == FaultAction.POSTPONE)) {
+      throw new MalformedDataException(
+          "the action postpone needs scheduled_close in election.json");
+    }
     ClusterDirectory directory = ClusterDirectory.create(dataDirectory);
     ClusterSizing sizing =
         ClusterSizing.forThisMachine(
@@ -126,6 +135,7 @@ final class ScenarioRun {
     try (ElectionDay day = new ElectionDay(new EnabledNodes(), directory, stallTimeout, progress);
         BacklogSender backlog = new BacklogSender();
         tasks) {
+      cluster.attachElectionDay(day);
       startObservers();
       rehearsal =
           tasks.awaitElection(

@@ -23,6 +23,10 @@ public interface Instrumentation {
     return BoardTimeouts.DEFAULT;
   }
 
+  default long adjustWallTime(int replicaIndex, long timeMillis) {
+    return timeMillis;
+  }
+
   default void deliverMessage(
       ReplicaCore core, int replicaIndex, int senderIndex, Message message) {
     core.onMessage(senderIndex, message);

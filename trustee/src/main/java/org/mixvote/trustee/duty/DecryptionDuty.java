@@ -91,10 +91,7 @@ public final class DecryptionDuty implements Duty {
             .prover()
             .createDecryptionShare(deals, sealedList, snapshot.getShards().get(shardIndex));
     if (share.isEmpty()) {
-      LOGGER.error(
-          "{} cannot decrypt: it was dealt an invalid share and did not complain before polls"
-              + " opened",
-          context.self());
+      LOGGER.error("{} cannot decrypt: it was dealt an invalid share", context.self());
       hasKeyShare = false;
       return false;
     }

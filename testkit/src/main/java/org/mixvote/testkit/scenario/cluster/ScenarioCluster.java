@@ -13,9 +13,11 @@ import java.util.Optional;
 import java.util.OptionalInt;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
 import org.mixvote.election.participant.AddressBook;
 import org.mixvote.election.participant.Role;
 import org.mixvote.election.participant.TrusteeId;
+import org.mixvote.rehearsal.ElectionDay;
 import org.mixvote.rehearsal.cluster.ClusterDirectory;
 import org.mixvote.rehearsal.cluster.ClusterSizing;
 import org.mixvote.rehearsal.cluster.CompilerDirectives;
@@ -45,6 +47,7 @@ public final class ScenarioCluster implements FaultTarget, AutoCloseable {
   private final List<Fault> faults;
   private final Map<TrusteeId, MixerTwin> twins = new HashMap<>();
   private final Set<TrusteeId> pausedNodes = new HashSet<>();
+  private volatile @Nullable ClientActions clients;
 
   /** Writes the nodes' files and starts no process. The nodes will call {@code controlPort}. */
   public ScenarioCluster(
@@ -85,6 +88,11 @@ public final class ScenarioCluster implements FaultTarget, AutoCloseable {
     return deployment;
   }
 
+  /** Sets the election day through which operators and voters act, before its workload starts. */
+  public void attachElectionDay(ElectionDay day) {
+    clients = new ClientActions(deployment.getElection(), day);
+  }
+
   public ClusterObserver getObserver() {
     return observer;
   }
@@ -116,6 +124,8 @@ public final class ScenarioCluster implements FaultTarget, AutoCloseable {
                 progress));
       }
       case STALL, WITHHOLD, CHEAT -> {} // The node enacts these itself.
+      case POSTPONE -> Objects.requireNonNull(clients).postponeClose(fault);
+      case MARK_BALLOT -> Objects.requireNonNull(clients).castMarkedBallot(fault);
       case FLOOD -> {} // The node is now among the injector's backlog targets.
     }
     return approximation;
@@ -133,7 +143,7 @@ public final class ScenarioCluster implements FaultTarget, AutoCloseable {
       case PARTITION -> network.leaveGroup(node);
       case FILL_DISK -> limitFileSize(node, "unlimited");
       case RUN_TWICE -> stopTwin(node);
-      case RESTART, SNAPSHOT_DISK, STALL, WITHHOLD, CHEAT, FLOOD -> {}
+      case RESTART, SNAPSHOT_DISK, STALL, WITHHOLD, CHEAT, FLOOD, POSTPONE, MARK_BALLOT -> {}
     }
   }
 
@@ -277,6 +287,10 @@ public final class ScenarioCluster implements FaultTarget, AutoCloseable {
     progress.reportStep(
         "fault %s %s: %s %s"
             .formatted(
-                fault.faultIndex(), event, fault.action().name().toLowerCase(Locale.ROOT), node));
+                fault.faultIndex(),
+                event,
+                fault.action().name().toLowerCase(Locale.ROOT),
+                fault.action().isClientAction() ? "" : node)
+            .strip());
   }
 }

@@ -204,7 +204,9 @@ public final class SimulatedReplica implements ReplicaHost {
 
   @Override
   public long getWallTimeMillis() {
-    return context.getTrueTimeMillis() + clockOffsetMillis;
+    return context
+        .instrumentation()
+        .adjustWallTime(replicaIndex, context.getTrueTimeMillis() + clockOffsetMillis);
   }
 
   @Override
