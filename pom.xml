@@ -90,6 +90,12 @@
         </exclusions>
       </dependency>
       <dependency>
+        <groupId>io.netty</groupId>
+        <artifactId>netty-codec-haproxy</artifactId>
+        <!-- The version of Netty that vertx-core uses. -->
+        <version>4.2.20.Final</version>
+      </dependency>
+      <dependency>
         <groupId>io.vertx</groupId>
         <artifactId>vertx-openapi</artifactId>
         <version>5.2.3</version>

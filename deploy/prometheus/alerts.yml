@@ -178,7 +178,7 @@ groups:
           summary: Ballots are waiting for the board.
           runbook: docs/runbook.md#ballots-queue-up-or-are-refused
       - alert: MixvoteRequestsRefused
-        expr: rate(mixvote_refused_requests_total[1m]) > 10 or rate(mixvote_refused_connections_total[1m]) > 10
+        expr: rate(mixvote_refused_requests_total[1m]) > 10 or rate(mixvote_refused_connections_total{kind!="idle_eviction"}[1m]) > 10
         for: 1m
         labels: {severity: warning}
         annotations:

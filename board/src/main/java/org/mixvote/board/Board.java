@@ -3,6 +3,7 @@ package org.mixvote.board;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;
+import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
@@ -166,6 +167,11 @@ public final class Board implements LogReader, AutoCloseable {
    */
   public void writeSnapshot(Path directory) {
     store.writeSnapshot(directory);
+  }
+
+  /** Returns how many connections the consensus listener has refused, by reason. */
+  public Map<String, Long> getConnectionRefusalCounts() {
+    return runtime.getConnectionRefusalCounts();
   }
 
   /** Returns whether this replica may answer clients. */

@@ -98,6 +98,17 @@ class ArchitectureTest {
   }
 
   @Test
+  void oneAdapterUsesVertxInternals() {
+    noClasses()
+        .that()
+        .haveNameNotMatching("org\\.mixvote\\.transport\\.VertxInternals.*")
+        .should()
+        .dependOnClassesThat()
+        .resideInAnyPackage("io.vertx..impl..", "io.vertx..internal..")
+        .check(SHIPPED_CLASSES);
+  }
+
+  @Test
   void nothingUsesJavaSerialization() {
     noClasses()
         .should()

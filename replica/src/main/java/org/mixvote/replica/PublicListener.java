@@ -12,6 +12,7 @@ import java.util.Optional;
 import org.mixvote.election.participant.Address;
 import org.mixvote.replica.api.ReplicaApi;
 import org.mixvote.transport.Futures;
+import org.mixvote.transport.admission.DescriptorBudget;
 import org.mixvote.transport.http.HttpListener;
 import org.mixvote.transport.http.ListenerLimits;
 import org.mixvote.trustee.node.ReloadedValue;
@@ -39,11 +40,15 @@ final class PublicListener implements AutoCloseable {
 
   static PublicListener start(
       Vertx vertx,
-      Address address,
-      Optional<PublicCertificate> files,
+      ReplicaConfiguration configuration,
       CertificateValidator validator,
       ReplicaApi api)
       throws IOException {
+    Address address = configuration.getOwnAddresses().publicListener();
+    Optional<PublicCertificate> files = configuration.publicCertificate();
+    DescriptorBudget budget =
+        DescriptorBudget.ofProcess(configuration.manifest().getTrustees().size());
+    ListenerLimits limits = ListenerLimits.PUBLIC.withConnections(budget.getPublicLimits());
     HttpServerOptions options =
         new HttpServerOptions().setHost(address.host()).setPort(address.port());
     Optional<ReloadedValue<PublicCertificate.Content>> certificate = Optional.empty();
@@ -56,7 +61,8 @@ final class PublicListener implements AutoCloseable {
     }
     HttpListener listener =
         Futures.await(
-            HttpListener.start(vertx, options, api.getPublicRouter(), ListenerLimits.PUBLIC));
+            HttpListener.start(
+                vertx, options, api.getPublicRouter(), limits, configuration.trustedProxies()));
     certificate.ifPresent(
         value ->
             value.startPolling(
@@ -66,7 +72,7 @@ final class PublicListener implements AutoCloseable {
                   listener.replaceCertificate(renewed.toOptions());
                 }));
     api.addCounter("open_connections", listener::getOpenConnectionCount);
-    api.addCounter("refused_connections", listener::getRefusedConnectionCount);
+    api.addCounters("refused_connections", listener::getRefusalCounts);
     PublicListener started = new PublicListener(listener, certificate, validator);
     started
         .listCertificateDefects()

@@ -36,7 +36,9 @@ import org.mixvote.replica.duty.LocalBoard;
 import org.mixvote.replica.duty.ReplicaDuties;
 import org.mixvote.replica.status.StatusReporter;
 import org.mixvote.replica.status.TurnoutHistory;
+import org.mixvote.tlog.BoardPaths;
 import org.mixvote.transport.VertxFactory;
+import org.mixvote.transport.admission.DescriptorBudget;
 import org.mixvote.transport.http.CertificateAuthorities;
 import org.mixvote.transport.http.HttpListener;
 import org.mixvote.transport.http.ListenerLimits;
@@ -129,6 +131,8 @@ public final class Replica implements AutoCloseable {
   }
 
   private void startServices(ReplicaDecorator decorator, Clock clock) throws IOException {
+    DescriptorBudget.ofProcess(manifest.getTrustees().size())
+        .requireSufficientLimit(/* isReplica= */ true);
     Roll roll = Roll.read(configuration.rollFile());
     ElectionState state = new ElectionState(manifest, roll);
     CertifiedViews views = new CertifiedViews();
@@ -237,8 +241,12 @@ public final class Replica implements AutoCloseable {
 
   private void addRoutes(ReplicaApi api, DataService data, ElectionState state) {
     data.addPublicRoutes(api.getPublicRouter());
+    for (String prefix : List.of("blob/", "tile/", BoardPaths.SEGMENT)) {
+      api.getPublicRouter().decorateHandlers("/" + prefix, api::deprioritizeDownload);
+    }
     data.addNodeRoutes(api.getNodeRouter());
-    TransferThrottle throttle = new TransferThrottle(() -> state.getSnapshot().schedule().isOpen());
+    TransferThrottle throttle =
+        TransferThrottle.createForTrustees(() -> state.getSnapshot().schedule().isOpen());
     api.getNodeRouter().decorateHandlers("/blob", throttle::throttleHandler);
     Supplier<List<URI>> publicUrls =
         () -> configuration.addresses().getAddressBook().getPublicUrls();
@@ -254,6 +262,7 @@ public final class Replica implements AutoCloseable {
     resources.addResource(api);
     api.addCounter(
         "voting", () -> board.getStatus().participation() == Participation.VOTING ? 1 : 0);
+    api.addCounters("refused_consensus_connections", board::getConnectionRefusalCounts);
     api.addCounter("pending_entries", () -> board.getStatus().pendingEntryCount());
     return api;
   }
@@ -263,8 +272,7 @@ public final class Replica implements AutoCloseable {
     PublicListener listener =
         PublicListener.start(
             vertx,
-            configuration.getOwnAddresses().publicListener(),
-            configuration.publicCertificate(),
+            configuration,
             new CertificateValidator(
                 () -> configuration.getOwnAddresses().publicUrl(),
                 CertificateAuthorities::listTrustedIssuers,
@@ -286,6 +294,7 @@ public final class Replica implements AutoCloseable {
         TrusteeNode.startNodeListener(
             vertx, manifest, configuration.key(), address, api.getNodeRouter());
     resources.addResource(listener::close);
+    api.addCounters("refused_node_connections", listener::getRefusalCounts);
   }
 
   private Vertx createVertx(int eventLoopCount) {

@@ -9,6 +9,7 @@ import org.mixvote.election.participant.KeyFile;
 import org.mixvote.election.participant.ReplicaAddresses;
 import org.mixvote.election.participant.Role;
 import org.mixvote.replica.page.VotingPage;
+import org.mixvote.transport.admission.TrustedProxies;
 
 /**
  * Everything that a replica needs to start.
@@ -22,12 +23,33 @@ public record ReplicaConfiguration(
     Path rollFile,
     Path dataDirectory,
     Optional<PublicCertificate> publicCertificate,
-    Optional<VotingPage> votingPage) {
+    Optional<VotingPage> votingPage,
+    TrustedProxies trustedProxies) {
   public ReplicaConfiguration {
     addresses
         .getAddressBook()
         .requireCounts(manifest.getReplicas().size(), manifest.getMixers().size());
     requireReplicaIndex(manifest, key);
+  }
+
+  /** Configures a replica to which clients connect directly. */
+  public ReplicaConfiguration(
+      Manifest manifest,
+      AddressSource addresses,
+      KeyFile key,
+      Path rollFile,
+      Path dataDirectory,
+      Optional<PublicCertificate> publicCertificate,
+      Optional<VotingPage> votingPage) {
+    this(
+        manifest,
+        addresses,
+        key,
+        rollFile,
+        dataDirectory,
+        publicCertificate,
+        votingPage,
+        TrustedProxies.NONE);
   }
 
   static int requireReplicaIndex(Manifest manifest, KeyFile key) {

@@ -10,11 +10,17 @@ public final class VertxFactory {
   private static final int WORKER_THREAD_COUNT = 2;
   private static final int BLOCKED_EVENT_LOOP_WARNING_SECONDS = 30;
 
+  static {
+    // A TLS 1.2 client could otherwise repeat handshakes outside the listener's handshake queue.
+    // The JDK has no setting for one engine, and reads this one before its first server handshake.
+    System.setProperty("jdk.tls.rejectClientInitiatedRenegotiation", "true");
+  }
+
   private VertxFactory() {}
 
   public static Vertx createVertx(int eventLoopCount) {
     return Vertx.builder()
-        .withTransport(new LimitedTransport())
+        .withTransport(VertxInternals.createTransport())
         .with(
             new VertxOptions()
                 .setEventLoopPoolSize(eventLoopCount)

@@ -1,10 +1,10 @@
 package org.mixvote.board.network;
 
 import io.vertx.core.buffer.Buffer;
-import io.vertx.core.internal.net.NetSocketInternal;
 import io.vertx.core.net.NetSocket;
 import java.util.concurrent.atomic.AtomicLong;
 import org.mixvote.board.message.Message;
+import org.mixvote.transport.VertxInternals;
 
 /**
  * The sending side of one connection to a peer, with a write queue bounded in bytes. Thread-safe.
@@ -40,6 +40,6 @@ final class Link {
    */
   void abortConnection() {
     socket.handler(_ -> {});
-    var _ = ((NetSocketInternal) socket).channelHandlerContext().close();
+    VertxInternals.abortSocket(socket);
   }
 }

@@ -22,6 +22,11 @@ import org.mixvote.tlog.key.SigningKey;
 import org.mixvote.transport.Futures;
 import org.mixvote.transport.NodeTls;
 import org.mixvote.transport.VertxFactory;
+import org.mixvote.transport.VertxInternals;
+import org.mixvote.transport.admission.AdmittingServerChannel;
+import org.mixvote.transport.admission.ConnectionTable;
+import org.mixvote.transport.admission.DescriptorBudget;
+import org.mixvote.transport.admission.TrustedProxies;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -44,10 +49,18 @@ public final class PeerLinks implements AutoCloseable {
   private final Map<Integer, Link> linksByPeer = new ConcurrentHashMap<>();
   private final Map<Integer, List<String>> recentAddresses = new ConcurrentHashMap<>();
   private volatile boolean isClosed;
+  private final ConnectionTable connections;
 
   public PeerLinks(ReplicaSettings settings, PeerListener listener) {
     this.settings = settings;
     this.listener = listener;
+    connections =
+        new ConnectionTable(
+            DescriptorBudget.ofProcess(settings.identity().getReplicaCount()).getConsensusLimits());
+  }
+
+  public Map<String, Long> getRefusalCounts() {
+    return connections.getRefusalCounts();
   }
 
   /** Listens on {@code listenAddress}, and keeps dialling the replicas with lower indexes. */
@@ -60,6 +73,11 @@ public final class PeerLinks implements AutoCloseable {
     NetServerOptions serverOptions =
         tls.configureServer(new NetServerOptions(), settings.identity().replicaKeys());
     setIdleTimeout(serverOptions);
+    VertxInternals.setServerChannelFactory(
+        vertx.getOrCreateContext(),
+        () ->
+            new AdmittingServerChannel(
+                connections, 1, TrustedProxies.NONE, /* concealsAddresses= */ false));
     try {
       Futures.await(
           vertx

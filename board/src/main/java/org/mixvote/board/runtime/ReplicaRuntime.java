@@ -3,6 +3,7 @@ package org.mixvote.board.runtime;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.time.Clock;
+import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.IntFunction;
@@ -82,6 +83,10 @@ public final class ReplicaRuntime {
             snapshot.status(),
             links::getRecentAddresses,
             (level, line) -> LOGGER.atLevel(level).log(line));
+  }
+
+  public Map<String, Long> getConnectionRefusalCounts() {
+    return links.getRefusalCounts();
   }
 
   /** Starts the links and the thread. After a failure the runtime is closed. */

@@ -47,7 +47,8 @@ final class JsonLogger extends LegacyAbstractLogger {
 
   @Override
   public boolean isInfoEnabled() {
-    return true;
+    // A client can make Netty log one such line for each frame that it sends.
+    return !name.startsWith("io.netty.");
   }
 
   @Override

@@ -83,6 +83,7 @@ public final class ReplicaCommand {
   static final class Run implements Callable<Integer> {
     @ParentCommand ReplicaCommand parent;
     @Mixin ReplicaOptions options;
+    @Mixin ProxyOptions proxies;
     @Mixin ServerOptions server;
     @Mixin CommandClock time;
 
@@ -108,7 +109,8 @@ public final class ReplicaCommand {
                 settings.requireFile(NodeFile.ROLL),
                 settings.dataDirectory(),
                 settings.findCertificate(),
-                settings.readVotingPage());
+                settings.readVotingPage(),
+                proxies.parseProxies());
         try (Replica replica = Replica.start(configuration, parent.decorator, time.getClock())) {
           signals.awaitSignal(replica.getTermination());
           replica.drainRequests();

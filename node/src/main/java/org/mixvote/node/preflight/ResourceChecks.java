@@ -4,10 +4,12 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
+import java.util.function.Function;
 import org.mixvote.crypto.records.RecordLayout;
 import org.mixvote.election.participant.Role;
 import org.mixvote.node.preflight.Finding.Verdict;
-import org.mixvote.transport.http.ListenerLimits;
+import org.mixvote.transport.admission.ConnectionLimits;
+import org.mixvote.transport.admission.DescriptorBudget;
 
 /** Compares a machine with what an election needs at full turnout. */
 record ResourceChecks(Role role, int rollSize, int trusteeCount) {
@@ -106,13 +108,24 @@ record ResourceChecks(Role role, int rollSize, int trusteeCount) {
   }
 
   private Finding checkOpenFiles(Machine machine) {
-    long requiredCount =
-        2L * ListenerLimits.NODE.maximumConnectionCount()
-            + (role == Role.REPLICA ? ListenerLimits.PUBLIC.maximumConnectionCount() : 0);
+    DescriptorBudget budget = new DescriptorBudget(machine.openFileLimit(), trusteeCount);
+    boolean isReplica = role == Role.REPLICA;
+    Function<DescriptorBudget, ConnectionLimits> limits =
+        isReplica ? DescriptorBudget::getPublicLimits : DescriptorBudget::getNodeLimits;
+    int connectionCount = limits.apply(budget).maximumCount();
+    int fullCount =
+        limits
+            .apply(
+                new DescriptorBudget(DescriptorBudget.RECOMMENDED_DESCRIPTOR_LIMIT, trusteeCount))
+            .maximumCount();
     return new Finding(
         "open_files",
-        Verdict.of(false, machine.openFileLimit() < requiredCount),
-        "the limit is %s; the node may use %s".formatted(machine.openFileLimit(), requiredCount),
+        Verdict.of(!budget.isSufficient(isReplica), connectionCount < fullCount),
+        "the limit of %s allows %s of %s connections"
+            .formatted(
+                machine.openFileLimit(),
+                budget.isSufficient(isReplica) ? connectionCount : 0,
+                fullCount),
         "raise 'ulimit -n'; the supplied systemd units set LimitNOFILE");
   }
 

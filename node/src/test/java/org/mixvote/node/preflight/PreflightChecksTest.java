@@ -36,7 +36,8 @@ class PreflightChecksTest {
     "200, 1, 12, 16, 131072, 512, WARN memory",
     "200, 1, 8, 32, 131072, 512, FAIL memory",
     "200, 1, 12, 8, 131072, 512, FAIL memory",
-    "200, 1, 12, 32, 1024, 512, WARN open_files",
+    "200, 1, 12, 32, 512, 512, FAIL open_files",
+    "200, 1, 12, 32, 20000, 512, WARN open_files",
     "200, 1, 12, 32, 131072, 256, WARN vectors"
   })
   void eachShortageHasItsFindingAndARemedy(

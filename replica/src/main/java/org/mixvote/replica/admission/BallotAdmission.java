@@ -7,12 +7,14 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.LongAdder;
+import java.util.function.Function;
 import org.mixvote.board.state.Entry;
 import org.mixvote.common.Hash;
 import org.mixvote.election.entry.BallotEntry;
 import org.mixvote.election.state.ElectionState;
 import org.mixvote.election.state.rejection.Rejection;
 import org.mixvote.election.state.rejection.RejectionCode;
+import org.mixvote.transport.admission.ClientId;
 import org.mixvote.transport.http.HttpStatusException;
 
 /**
@@ -26,22 +28,22 @@ public final class BallotAdmission {
   private final EntryAdmission entryAdmission;
   private final ElectionState state;
   private final BallotVerificationQueue verificationQueue;
-  private final Executor executor;
+  private final Function<ClientId, Executor> executors;
   private final int sheddingThreshold;
   private final Map<Hash, CompletableFuture<Admission>> pendingBallots = new ConcurrentHashMap<>();
   private final Map<RejectionCode, LongAdder> rejectionCounts = new ConcurrentHashMap<>();
 
-  /** Creates an admission that runs the lookup and the state's rules on {@code executor}. */
+  /** Creates an admission that runs the lookup and the state's rules on the client's executor. */
   public BallotAdmission(
       EntryAdmission entryAdmission,
       ElectionState state,
       BallotVerificationQueue verificationQueue,
-      Executor executor,
+      Function<ClientId, Executor> executors,
       int sheddingThreshold) {
     this.entryAdmission = entryAdmission;
     this.state = state;
     this.verificationQueue = verificationQueue;
-    this.executor = executor;
+    this.executors = executors;
     this.sheddingThreshold = sheddingThreshold;
   }
 
@@ -50,11 +52,11 @@ public final class BallotAdmission {
    *
    * @throws org.mixvote.common.MalformedDataException if {@code entry} is not a ballot
    */
-  public CompletableFuture<Admission> admitBallot(Entry entry, String clientId) {
+  public CompletableFuture<Admission> admitBallot(Entry entry, ClientId clientId) {
     boolean isRevote =
         BallotEntry.fromEntry(entry.getBytes()).ballot().getReplacedBallotHash().isPresent();
     return CompletableFuture.completedFuture(entry)
-        .thenComposeAsync(_ -> checkBallot(entry, isRevote, clientId), executor)
+        .thenComposeAsync(_ -> checkBallot(entry, isRevote, clientId), executors.apply(clientId))
         .thenApply(this::countRejection);
   }
 
@@ -77,7 +79,8 @@ public final class BallotAdmission {
     return counters;
   }
 
-  private CompletableFuture<Admission> checkBallot(Entry entry, boolean isRevote, String clientId) {
+  private CompletableFuture<Admission> checkBallot(
+      Entry entry, boolean isRevote, ClientId clientId) {
     CompletableFuture<Admission> pending = pendingBallots.get(entry.getLeafHash());
     if (pending != null) {
       return pending;
@@ -97,7 +100,7 @@ public final class BallotAdmission {
   }
 
   private CompletableFuture<Admission> verifyAndSubmit(
-      Entry entry, boolean isRevote, String clientId) {
+      Entry entry, boolean isRevote, ClientId clientId) {
     // The trigger lets the result be registered before any work starts.
     CompletableFuture<Entry> trigger = new CompletableFuture<>();
     CompletableFuture<Admission> result =

@@ -1,11 +1,9 @@
 package org.mixvote.replica.admission;
 
-import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
@@ -13,6 +11,8 @@ import java.util.concurrent.TimeoutException;
 import java.util.function.Function;
 import java.util.function.LongSupplier;
 import org.mixvote.election.state.rejection.Rejection;
+import org.mixvote.transport.admission.ClientId;
+import org.mixvote.transport.admission.FairShareTable;
 import org.mixvote.transport.http.HttpStatusException;
 
 /**
@@ -23,7 +23,8 @@ import org.mixvote.transport.http.HttpStatusException;
  * sent an invalid one. Those clients therefore add little delay for others, while an honest voter
  * who shares their address still makes progress.
  *
- * <p>A ballot leaves the queue only when the {@link SubmissionWindow} has a slot for it.
+ * <p>Each queue serves its clients in round-robin order. A ballot leaves the queue only when the
+ * {@link SubmissionWindow} has a slot for it.
  */
 public final class BallotVerificationQueue {
   static final int MAXIMUM_BATCH_SIZE = 512;
@@ -39,18 +40,18 @@ public final class BallotVerificationQueue {
     Map<Integer, Rejection> verifyBatch(List<byte[]> entries);
   }
 
-  @SuppressWarnings("ArrayRecordComponent") // A private carrier that is never compared.
+  @SuppressWarnings("ArrayRecordComponent") // A private carrier that its futures identify.
   private record Task(
       byte[] entry,
-      String clientId,
+      ClientId clientId,
       CompletableFuture<Optional<Rejection>> result,
       CompletableFuture<?> resolution) {}
 
   private final BatchVerifier verifier;
   private final Executor executor;
-  private final Queue<Task> firstBallots = new ArrayDeque<>();
-  private final Queue<Task> revotes = new ArrayDeque<>();
-  private final Queue<Task> suspectBallots = new ArrayDeque<>();
+  private final FairShareTable<Task> firstBallots = new FairShareTable<>();
+  private final FairShareTable<Task> revotes = new FairShareTable<>();
+  private final FairShareTable<Task> suspectBallots = new FairShareTable<>();
   private final SuspectClients suspectClients = new SuspectClients();
   private final SubmissionWindow window;
   private int idleWorkerCount;
@@ -76,7 +77,7 @@ public final class BallotVerificationQueue {
   synchronized <T> CompletableFuture<T> verifyBallot(
       byte[] entry,
       boolean isRevote,
-      String clientId,
+      ClientId clientId,
       Function<Optional<Rejection>, CompletableFuture<T>> submitter) {
     CompletableFuture<Optional<Rejection>> result = new CompletableFuture<>();
     CompletableFuture<T> resolution =
@@ -113,7 +114,7 @@ public final class BallotVerificationQueue {
 
   /** Slots become free one by one, and a batch for each would waste most of its time. */
   private boolean canTakeBatch() {
-    return !(firstBallots.isEmpty() && revotes.isEmpty() && suspectBallots.isEmpty())
+    return firstBallots.countItems() + revotes.countItems() + suspectBallots.countItems() > 0
         && window.countFreeSlots() >= MINIMUM_FREE_SLOT_COUNT;
   }
 
@@ -123,11 +124,9 @@ public final class BallotVerificationQueue {
     startWorker();
   }
 
-  private static void enqueueTask(Task task, Queue<Task> queue, int capacity) {
+  private static void enqueueTask(Task task, FairShareTable<Task> queue, int capacity) {
     discardExpiredTasks(queue);
-    if (queue.size() < capacity) {
-      queue.add(task);
-    } else {
+    if (!queue.tryAddItem(task.clientId(), task, capacity)) {
       task.result()
           .completeExceptionally(
               new HttpStatusException(
@@ -135,9 +134,9 @@ public final class BallotVerificationQueue {
     }
   }
 
-  private static void discardExpiredTasks(Queue<Task> queue) {
-    while (!queue.isEmpty() && queue.element().result().isDone()) {
-      queue.remove();
+  private static void discardExpiredTasks(FairShareTable<Task> queue) {
+    while (queue.findOldestItem().filter(task -> task.result().isDone()).isPresent()) {
+      queue.removeItem(queue.findOldestItem().orElseThrow());
     }
   }
 
@@ -170,8 +169,8 @@ public final class BallotVerificationQueue {
       int batchSize = Math.min(MAXIMUM_BATCH_SIZE, window.countFreeSlots());
       fillBatch(batch, firstBallots, batchSize);
       fillBatch(batch, revotes, batchSize);
-      for (int count = 0; count < SUSPECT_BALLOTS_PER_BATCH && !suspectBallots.isEmpty(); count++) {
-        batch.add(suspectBallots.remove());
+      for (int count = 0; count < SUSPECT_BALLOTS_PER_BATCH; count++) {
+        suspectBallots.pollItem().ifPresent(batch::add);
       }
     }
     if (batch.isEmpty()) {
@@ -184,9 +183,9 @@ public final class BallotVerificationQueue {
     return batch;
   }
 
-  private void fillBatch(List<Task> batch, Queue<Task> queue, int batchSize) {
-    while (batch.size() < batchSize && !queue.isEmpty()) {
-      Task task = queue.remove();
+  private void fillBatch(List<Task> batch, FairShareTable<Task> queue, int batchSize) {
+    while (batch.size() < batchSize && queue.countItems() > 0) {
+      Task task = queue.pollItem().orElseThrow();
       if (suspectClients.containsClient(task.clientId())) {
         enqueueTask(task, suspectBallots, SUSPECT_QUEUE_CAPACITY);
       } else {

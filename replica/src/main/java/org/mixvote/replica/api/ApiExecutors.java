@@ -3,6 +3,7 @@ package org.mixvote.replica.api;
 import java.util.List;
 import java.util.concurrent.ExecutorService;
 import org.mixvote.transport.BoundedExecutors;
+import org.mixvote.transport.admission.FairExecutor;
 
 /**
  * One bounded pool for each class of request, so that a flood of one class cannot queue ahead of
@@ -18,13 +19,13 @@ import org.mixvote.transport.BoundedExecutors;
  * @param status builds the status document
  */
 record ApiExecutors(
-    ExecutorService admission,
+    FairExecutor admission,
     ExecutorService verification,
     ExecutorService receipts,
-    ExecutorService credentials,
-    ExecutorService lookups,
-    ExecutorService trusteeEntries,
-    ExecutorService publicEntries,
+    FairExecutor credentials,
+    FairExecutor lookups,
+    FairExecutor trusteeEntries,
+    FairExecutor publicEntries,
     ExecutorService status)
     implements AutoCloseable {
   /** No pool takes more than a quarter of the processors. */
@@ -37,29 +38,22 @@ record ApiExecutors(
 
   static ApiExecutors create() {
     return new ApiExecutors(
-        BoundedExecutors.create("admission", THREAD_COUNT, BALLOT_QUEUE_CAPACITY),
+        new FairExecutor("admission", THREAD_COUNT, BALLOT_QUEUE_CAPACITY),
         BoundedExecutors.create("ballot-verification", THREAD_COUNT, THREAD_COUNT),
         BoundedExecutors.create("receipt", THREAD_COUNT, BALLOT_QUEUE_CAPACITY),
-        BoundedExecutors.create("credential-lookup", THREAD_COUNT, LOOKUP_QUEUE_CAPACITY),
-        BoundedExecutors.create("lookup", THREAD_COUNT, LOOKUP_QUEUE_CAPACITY),
-        BoundedExecutors.create("trustee-entry", THREAD_COUNT, LOOKUP_QUEUE_CAPACITY),
-        BoundedExecutors.create("public-entry", 1, LOOKUP_QUEUE_CAPACITY),
+        new FairExecutor("credential-lookup", THREAD_COUNT, LOOKUP_QUEUE_CAPACITY),
+        new FairExecutor("lookup", THREAD_COUNT, LOOKUP_QUEUE_CAPACITY),
+        new FairExecutor("trustee-entry", THREAD_COUNT, LOOKUP_QUEUE_CAPACITY),
+        new FairExecutor("public-entry", 1, LOOKUP_QUEUE_CAPACITY),
         BoundedExecutors.create("status", 1, LOOKUP_QUEUE_CAPACITY));
   }
 
   /** Discards queued tasks and waits for running ones, which may be reading the board's storage. */
   @Override
   public void close() {
-    List<ExecutorService> executors =
-        List.of(
-            admission,
-            verification,
-            receipts,
-            credentials,
-            lookups,
-            trusteeEntries,
-            publicEntries,
-            status);
+    List.of(admission, credentials, lookups, trusteeEntries, publicEntries)
+        .forEach(FairExecutor::close);
+    List<ExecutorService> executors = List.of(verification, receipts, status);
     executors.forEach(ExecutorService::shutdownNow);
     executors.forEach(ExecutorService::close);
   }

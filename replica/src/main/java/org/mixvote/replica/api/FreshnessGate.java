@@ -2,12 +2,12 @@ package org.mixvote.replica.api;
 
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import org.mixvote.board.Board;
 import org.mixvote.election.state.ElectionState;
 import org.mixvote.replica.status.Availability;
 import org.mixvote.tlog.checkpoint.CertifiedCheckpoint;
+import org.mixvote.transport.admission.FairShareTable;
 import org.mixvote.transport.http.HttpStatusException;
 import org.mixvote.transport.http.Request;
 import org.mixvote.transport.http.RouteHandler;
@@ -22,7 +22,7 @@ final class FreshnessGate {
   private final Board board;
   private final ElectionState state;
   private final FinalLog finalLog;
-  private final Semaphore waitPermits = new Semaphore(MAXIMUM_WAITING_REQUEST_COUNT);
+  private final FairShareTable<Request> waitingRequests = new FairShareTable<>();
 
   FreshnessGate(Board board, ElectionState state, FinalLog finalLog) {
     this.board = board;
@@ -42,7 +42,7 @@ final class FreshnessGate {
       long clientLogSize = getClientLogSize(request);
       return state.getSnapshot().logSize() >= clientLogSize
           ? handler.handle(request)
-          : waitForLogSize(clientLogSize).thenCompose(_ -> handler.handle(request));
+          : waitForLogSize(request, clientLogSize).thenCompose(_ -> handler.handle(request));
     };
   }
 
@@ -53,14 +53,15 @@ final class FreshnessGate {
     }
   }
 
-  private CompletableFuture<CertifiedCheckpoint> waitForLogSize(long logSize) {
-    if (!waitPermits.tryAcquire()) {
+  private CompletableFuture<CertifiedCheckpoint> waitForLogSize(Request request, long logSize) {
+    if (!waitingRequests.tryAddItem(
+        request.getClientId(), request, MAXIMUM_WAITING_REQUEST_COUNT)) {
       throw createBehindException(logSize);
     }
     return board
         .awaitCertified(logSize)
         .orTimeout(CATCH_UP_TIMEOUT.toMillis(), TimeUnit.MILLISECONDS)
-        .whenComplete((_, _) -> waitPermits.release())
+        .whenComplete((_, _) -> waitingRequests.removeItem(request))
         .exceptionallyCompose(_ -> CompletableFuture.failedFuture(createBehindException(logSize)));
   }
 

@@ -5,6 +5,7 @@ import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.LongSupplier;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.mixvote.board.Board;
 import org.mixvote.client.status.ElectionStatus;
@@ -15,14 +16,16 @@ import org.mixvote.replica.admission.BallotAdmission;
 import org.mixvote.replica.admission.BallotVerificationQueue;
 import org.mixvote.replica.admission.EntryAdmission;
 import org.mixvote.replica.status.StatusReporter;
+import org.mixvote.transport.admission.ClientId;
 import org.mixvote.transport.http.RequestLimit;
-import org.mixvote.transport.http.Response;
 import org.mixvote.transport.http.RouteHandler;
 import org.mixvote.transport.http.Router;
 
 /** The replica's routes for casting, lookups, entries and status, with their threads. */
 public final class ReplicaApi implements AutoCloseable {
-  private static final int MAXIMUM_STATUS_REQUEST_COUNT = 256;
+  private static final int MAXIMUM_STATUS_REQUEST_COUNT = 1024;
+  private static final int MAXIMUM_STATUS_REQUEST_COUNT_PER_CLIENT = 32;
+  private static final ClientId LOCAL_TRUSTEE = ClientId.ofName("local");
 
   private final ApiExecutors executors = ApiExecutors.create();
   private final Router publicRouter = new Router().allowCrossOriginRequests();
@@ -30,6 +33,7 @@ public final class ReplicaApi implements AutoCloseable {
   private final Map<String, LongSupplier> additionalCounters = new ConcurrentHashMap<>();
   private final EntryAdmission entryAdmission;
   private final BallotAdmission ballotAdmission;
+  private final TransferThrottle downloadThrottle;
 
   public ReplicaApi(
       Board board,
@@ -38,14 +42,14 @@ public final class ReplicaApi implements AutoCloseable {
       KeyFile key,
       StatusReporter statusReporter) {
     Manifest manifest = state.getSnapshot().manifest();
-    entryAdmission = new EntryAdmission(board, state, executors.admission());
+    entryAdmission = new EntryAdmission(board, state, executors.receipts());
     ballotAdmission =
         new BallotAdmission(
             entryAdmission,
             state,
             new BallotVerificationQueue(
                 state::preverify, executors.verification(), ApiExecutors.THREAD_COUNT),
-            executors.admission(),
+            executors.admission()::getExecutor,
             BallotAdmission.SHEDDING_THRESHOLD);
 
     FreshnessGate gate = new FreshnessGate(board, state, finalLog);
@@ -55,17 +59,33 @@ public final class ReplicaApi implements AutoCloseable {
     EntryRoutes entryRoutes = new EntryRoutes(entryAdmission, answers, executors);
     entryRoutes.addPublicRoute(publicRouter, gate);
     entryRoutes.addNodeRoute(nodeRouter, gate, manifest.getTrustees().size());
+    StatusCache statusCache =
+        new StatusCache(
+            () ->
+                statusReporter
+                    .buildStatus(state.getSnapshot(), board.getStatus(), collectCounters())
+                    .toJson(),
+            executors.status());
+    RouteHandler statusHandler =
+        request ->
+            statusCache
+                .getDocument(System.nanoTime())
+                .thenApply(document -> document.selectResponse(request));
     publicRouter.addGet(
         ElectionStatus.PATH,
-        new RequestLimit("status", MAXIMUM_STATUS_REQUEST_COUNT, MAXIMUM_STATUS_REQUEST_COUNT / 8),
-        RouteHandler.runOn(
-            executors.status(),
-            _ ->
-                Response.ofJson(
-                        statusReporter
-                            .buildStatus(state.getSnapshot(), board.getStatus(), collectCounters())
-                            .toJson())
-                    .withHeader("cache-control", "max-age=1")));
+        new RequestLimit(
+            "status", MAXIMUM_STATUS_REQUEST_COUNT, MAXIMUM_STATUS_REQUEST_COUNT_PER_CLIENT),
+        TransferThrottle.createForStatus().throttleHandler(statusHandler));
+    downloadThrottle = TransferThrottle.createForDownloads(() -> !finalLog.isCertified(board));
+  }
+
+  /** Makes a public download yield to voters, consensus and the cascade. */
+  public RouteHandler deprioritizeDownload(RouteHandler handler) {
+    return downloadThrottle.throttleHandler(
+        request -> {
+          ballotAdmission.requireSpareCapacity("downloads");
+          return handler.handle(request);
+        });
   }
 
   public Router getPublicRouter() {
@@ -81,10 +101,18 @@ public final class ReplicaApi implements AutoCloseable {
     additionalCounters.put(name, value);
   }
 
+  /** Adds the counter {@code name.KIND} for each of the fixed keys of {@code values}. */
+  public void addCounters(String name, Supplier<Map<String, Long>> values) {
+    for (String kind : values.get().keySet()) {
+      addCounter(name + "." + kind, () -> values.get().getOrDefault(kind, 0L));
+    }
+  }
+
   /** Submits an entry of the local trustee. The future fails unless the entry is logged. */
   public CompletableFuture<Long> submitLocalEntry(byte[] entry) {
     return CompletableFuture.completedFuture(entry)
-        .thenComposeAsync(entryAdmission::admitEntry, executors.trusteeEntries());
+        .thenComposeAsync(
+            entryAdmission::admitEntry, executors.trusteeEntries().getExecutor(LOCAL_TRUSTEE));
   }
 
   @Override

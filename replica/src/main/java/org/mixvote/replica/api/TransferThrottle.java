@@ -8,25 +8,42 @@ import org.mixvote.transport.http.Response;
 import org.mixvote.transport.http.RouteHandler;
 
 /**
- * While polls are open, delays the responses to trustees' blob transfers, whose windows then limit
- * their rate. Otherwise the commitments fill the link, and votes and receipts queue behind them.
- * Thread-safe.
+ * Delays responses, so that their clients' windows limit their rate. Otherwise bulk transfers fill
+ * the link, and votes and receipts queue behind them. Thread-safe.
  */
 public final class TransferThrottle {
-  /** All transfers together get 40 MB/s, a third of a gigabit link. */
-  private static final long TOTAL_NANOS_PER_BYTE = 25;
-
-  /** One request gets 2.5 MB/s, which also limits a replica that uploads to all its peers. */
-  private static final long REQUEST_NANOS_PER_BYTE = 400;
 
   /** Well below the clients' request timeout. */
   private static final long MAXIMUM_DELAY_NANOS = Duration.ofSeconds(10).toNanos();
 
-  private final BooleanSupplier arePollsOpen;
+  private final long totalNanosPerByte;
+  private final long requestNanosPerByte;
+  private final BooleanSupplier isActive;
   private long linkFreeTime = Long.MIN_VALUE;
 
-  public TransferThrottle(BooleanSupplier arePollsOpen) {
-    this.arePollsOpen = arePollsOpen;
+  private TransferThrottle(
+      long totalNanosPerByte, long requestNanosPerByte, BooleanSupplier isActive) {
+    this.totalNanosPerByte = totalNanosPerByte;
+    this.requestNanosPerByte = requestNanosPerByte;
+    this.isActive = isActive;
+  }
+
+  /**
+   * Gives trustees' blobs 40 MB/s, a third of a gigabit link. One request gets 2.5 MB/s, which also
+   * limits a replica that uploads to all its peers.
+   */
+  public static TransferThrottle createForTrustees(BooleanSupplier arePollsOpen) {
+    return new TransferThrottle(25, 400, arePollsOpen);
+  }
+
+  /** Gives public downloads 20 MB/s; an auditor follows the cascade from seven such replicas. */
+  static TransferThrottle createForDownloads(BooleanSupplier isElectionRunning) {
+    return new TransferThrottle(50, 0, isElectionRunning);
+  }
+
+  /** Gives the status document 10 MB/s. */
+  static TransferThrottle createForStatus() {
+    return new TransferThrottle(100, 0, () -> true);
   }
 
   public RouteHandler throttleHandler(RouteHandler handler) {
@@ -48,13 +65,12 @@ public final class TransferThrottle {
   }
 
   synchronized long reserveDelayNanos(long byteCount, long now) {
-    if (!arePollsOpen.getAsBoolean()) {
+    if (!isActive.getAsBoolean()) {
       return 0;
     }
     linkFreeTime =
         Math.min(
-            Math.max(now, linkFreeTime) + byteCount * TOTAL_NANOS_PER_BYTE,
-            now + MAXIMUM_DELAY_NANOS);
-    return Math.max(linkFreeTime - now, byteCount * REQUEST_NANOS_PER_BYTE);
+            Math.max(now, linkFreeTime) + byteCount * totalNanosPerByte, now + MAXIMUM_DELAY_NANOS);
+    return Math.max(linkFreeTime - now, byteCount * requestNanosPerByte);
   }
 }

@@ -57,12 +57,12 @@ final class VoterRoutes {
   }
 
   void addRoutes(Router router, FreshnessGate gate) {
-    RequestLimit lookupLimit = new RequestLimit("lookup", MAXIMUM_LOOKUP_REQUEST_COUNT);
+    RequestLimit lookupLimit = createLimit("lookup", MAXIMUM_LOOKUP_REQUEST_COUNT);
     router
         .addPost(
             "/v1/ballots",
             MAXIMUM_BALLOT_BODY_BYTE_COUNT,
-            new RequestLimit("ballot", MAXIMUM_BALLOT_REQUEST_COUNT),
+            createLimit("ballot", MAXIMUM_BALLOT_REQUEST_COUNT),
             gate.guardHandler(this::castBallot))
         .addGet("/v1/ballots/:hash", lookupLimit, gate.guardHandler(runAsLookup(this::findBallot)))
         .addGet(
@@ -71,11 +71,15 @@ final class VoterRoutes {
             gate.guardHandler(runAsLookup(this::findReceipt)))
         .addGet(
             "/v1/credentials/:roll_index",
-            new RequestLimit("credential", MAXIMUM_LOOKUP_REQUEST_COUNT),
+            createLimit("credential", MAXIMUM_LOOKUP_REQUEST_COUNT),
             gate.guardHandler(
                 RouteHandler.startOn(
                     executors.credentials(),
-                    request -> readCredentials(request, 1, executors.credentials()))))
+                    request ->
+                        readCredentials(
+                            request,
+                            1,
+                            executors.credentials().getExecutor(request.getClientId())))))
         .addGet(
             "/v1/credentials/:roll_index/:count",
             new RequestLimit(
@@ -84,7 +88,20 @@ final class VoterRoutes {
                 runAsLookup(
                     request ->
                         readCredentials(
-                            request, request.getLongPathParameter("count"), executors.lookups()))));
+                            request,
+                            request.getLongPathParameter("count"),
+                            getLookupExecutor(request)))));
+  }
+
+  /**
+   * One address may take most permits, since many voters can share it; the reserve protects others.
+   */
+  private static RequestLimit createLimit(String name, int maximumCount) {
+    return new RequestLimit(name, maximumCount, maximumCount / 8 * 7);
+  }
+
+  private Executor getLookupExecutor(Request request) {
+    return executors.lookups().getExecutor(request.getClientId());
   }
 
   private RouteHandler runAsLookup(RouteHandler handler) {
@@ -104,7 +121,9 @@ final class VoterRoutes {
                 switch (result) {
                   case Admission.Accepted(long logIndex, boolean isRetry) ->
                       answers.buildReceiptAnswer(
-                          request, logIndex, isRetry ? executors.lookups() : executors.receipts());
+                          request,
+                          logIndex,
+                          isRetry ? getLookupExecutor(request) : executors.receipts());
                   case Admission.Rejected rejected ->
                       refuseBallot(request, entry.getLeafHash(), rejected);
                 });
@@ -125,7 +144,7 @@ final class VoterRoutes {
     long logSize = state.getSnapshot().logSize();
     OptionalLong logIndex = board.findIndex(ballotHash);
     if (logIndex.isPresent()) {
-      return answers.buildReceiptAnswer(request, logIndex.getAsLong(), executors.lookups());
+      return answers.buildReceiptAnswer(request, logIndex.getAsLong(), getLookupExecutor(request));
     }
     return failWithStatement(
         request,
@@ -143,7 +162,7 @@ final class VoterRoutes {
     long logIndex = request.getLongPathParameter("log_index");
     long logSize = state.getSnapshot().logSize();
     if (logIndex < logSize) {
-      return answers.buildReceiptAnswer(request, logIndex, executors.lookups());
+      return answers.buildReceiptAnswer(request, logIndex, getLookupExecutor(request));
     }
     return failWithStatement(
         request,
@@ -186,7 +205,7 @@ final class VoterRoutes {
       long logSize,
       Function<Map<String, String>, HttpStatusException> errorFactory) {
     return answers
-        .signStatement(request, statement, logSize, executors.lookups())
+        .signStatement(request, statement, logSize, getLookupExecutor(request))
         .thenApply(
             signed ->
                 errorFactory

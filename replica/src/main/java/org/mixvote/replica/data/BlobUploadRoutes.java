@@ -1,7 +1,6 @@
 package org.mixvote.replica.data;
 
 import java.io.IOException;
-import java.util.concurrent.ExecutorService;
 import java.util.function.Supplier;
 import org.mixvote.board.blob.BlobStore;
 import org.mixvote.board.blob.UploadQuota;
@@ -17,7 +16,7 @@ import org.mixvote.tlog.blob.BlobDescriptor;
 import org.mixvote.tlog.blob.BlobReference;
 import org.mixvote.tlog.blob.StoredBlob;
 import org.mixvote.tlog.key.SigningKey;
-import org.mixvote.transport.BoundedExecutors;
+import org.mixvote.transport.admission.FairExecutor;
 import org.mixvote.transport.http.HttpStatusException;
 import org.mixvote.transport.http.Request;
 import org.mixvote.transport.http.RequestLimit;
@@ -45,7 +44,7 @@ final class BlobUploadRoutes implements RelayStorage, AutoCloseable {
   private final BlobStore store;
   private final UploadQuota quota;
   private final RequestLimit limit;
-  private final ExecutorService executor;
+  private final FairExecutor executor;
 
   BlobUploadRoutes(
       Manifest manifest,
@@ -61,7 +60,7 @@ final class BlobUploadRoutes implements RelayStorage, AutoCloseable {
     int requestCount = manifest.getTrustees().size() * ReadCapacity.REQUEST_COUNT_PER_CLIENT;
     this.limit =
         new RequestLimit("blob_upload", requestCount, ReadCapacity.REQUEST_COUNT_PER_CLIENT);
-    this.executor = BoundedExecutors.create("blob-upload", THREAD_COUNT, requestCount);
+    this.executor = new FairExecutor("blob-upload", THREAD_COUNT, requestCount);
   }
 
   void addRoutes(Router router) {

@@ -16,6 +16,7 @@ import org.mixvote.tlog.checkpoint.CertifiedCheckpoint;
 import org.mixvote.tlog.merkle.PrefixProof;
 import org.mixvote.tlog.tile.EntryBundle;
 import org.mixvote.tlog.tile.Tile;
+import org.mixvote.transport.http.CompressedDocument;
 import org.mixvote.transport.http.HttpStatusException;
 import org.mixvote.transport.http.Request;
 import org.mixvote.transport.http.Response;
@@ -35,15 +36,17 @@ final class LogRoutes {
   }
 
   void addRoutes(Router router, ReadCapacity capacity) {
-    Response manifestResponse = Response.ofJson(manifest.toBytes());
-    capacity.addMetadataRoute(router, BoardPaths.MANIFEST, () -> manifestResponse);
-    capacity.addMetadataRoute(router, BoardPaths.CHECKPOINT, this::serveCheckpoint);
+    CompressedDocument manifestDocument =
+        new CompressedDocument(
+            StaticResponses.requireRevalidation(Response.ofJson(manifest.toBytes())));
+    capacity.addMetadataRoute(router, BoardPaths.MANIFEST, manifestDocument::selectResponse);
+    capacity.addMetadataRoute(router, BoardPaths.CHECKPOINT, _ -> serveCheckpoint());
     capacity.addDownloadRoute(router, "tile/*path", this::serveTile);
     capacity.addDownloadRoute(router, BoardPaths.PREFIX_PROOF, this::servePrefixProof);
     router.addGet(
         "/" + BoardPaths.SEGMENT,
         capacity.segmentLimit(),
-        request -> serveSegment(request, capacity.executor()));
+        request -> serveSegment(request, capacity.executor().getExecutor(request.getClientId())));
   }
 
   void recordCheckpoint(CertifiedCheckpoint checkpoint) {
@@ -73,10 +76,12 @@ final class LogRoutes {
     if (!tile.isWithin(getCertifiedSize())) {
       throw StaticResponses.createNotFound(path);
     }
-    return StaticResponses.createImmutable(
-        path.equals(tile.getBundlePath())
-            ? EntryBundle.encodeEntries(log.readEntries(tile.getStartIndex(), tile.getEndIndex()))
-            : Tile.encodeHashes(tile.readHashes(log)));
+    return StaticResponses.requireRevalidation(
+        Response.ofBytes(
+            path.equals(tile.getBundlePath())
+                ? EntryBundle.encodeEntries(
+                    log.readEntries(tile.getStartIndex(), tile.getEndIndex()))
+                : Tile.encodeHashes(tile.readHashes(log))));
   }
 
   private Response servePrefixProof(Request request) {

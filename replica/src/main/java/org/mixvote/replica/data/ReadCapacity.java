@@ -1,10 +1,10 @@
 package org.mixvote.replica.data;
 
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ExecutorService;
-import java.util.function.Supplier;
+import java.util.function.Function;
 import org.mixvote.client.board.BoardConnection;
-import org.mixvote.transport.BoundedExecutors;
+import org.mixvote.transport.admission.FairExecutor;
+import org.mixvote.transport.http.Request;
 import org.mixvote.transport.http.RequestLimit;
 import org.mixvote.transport.http.Response;
 import org.mixvote.transport.http.RouteHandler;
@@ -18,7 +18,7 @@ import org.mixvote.transport.http.Router;
  *     exhaust {@code downloadLimit}
  */
 record ReadCapacity(
-    ExecutorService executor,
+    FairExecutor executor,
     RequestLimit downloadLimit,
     RequestLimit segmentLimit,
     RequestLimit metadataLimit) {
@@ -44,15 +44,17 @@ record ReadCapacity(
     router.addGet("/" + pattern, downloadLimit, RouteHandler.runOn(executor, handler));
   }
 
-  /** Adds a route whose {@code responseSupplier} answers from memory, on the event loop. */
-  void addMetadataRoute(Router router, String path, Supplier<Response> responseSupplier) {
+  /** Adds a route whose {@code handler} answers from memory, on the event loop. */
+  void addMetadataRoute(Router router, String path, Function<Request, Response> handler) {
     router.addGet(
-        "/" + path, metadataLimit, _ -> CompletableFuture.completedFuture(responseSupplier.get()));
+        "/" + path,
+        metadataLimit,
+        request -> CompletableFuture.completedFuture(handler.apply(request)));
   }
 
   private static ReadCapacity create(String name, int threadCount, int requestCount) {
     return new ReadCapacity(
-        BoundedExecutors.create(name + "-download", threadCount, 2 * requestCount),
+        new FairExecutor(name + "-download", threadCount, 4 * requestCount),
         new RequestLimit(name + "_download", requestCount, REQUEST_COUNT_PER_CLIENT),
         new RequestLimit(name + "_segment", requestCount, REQUEST_COUNT_PER_CLIENT),
         new RequestLimit(

@@ -7,6 +7,12 @@ import org.mixvote.transport.http.Response;
 final class StaticResponses {
   private StaticResponses() {}
 
+  /** For a path that has other content in the next election on this host, such as a tile's. */
+  static Response requireRevalidation(Response response) {
+    return response.withHeader("cache-control", "no-cache").withEntityTag();
+  }
+
+  /** Only for a path that contains the hash of its content. */
   static Response createImmutable(byte[] body) {
     return Response.ofBytes(body)
         .withHeader("cache-control", "public, max-age=31536000, immutable");

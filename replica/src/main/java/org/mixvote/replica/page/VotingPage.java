@@ -2,10 +2,7 @@ package org.mixvote.replica.page;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import java.io.ByteArrayOutputStream;
 import java.io.IOException;
-import java.io.OutputStream;
-import java.io.UncheckedIOException;
 import java.net.URI;
 import java.nio.file.Path;
 import java.util.List;
@@ -14,11 +11,11 @@ import java.util.function.Supplier;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
-import java.util.zip.GZIPOutputStream;
 import org.mixvote.common.Hash;
 import org.mixvote.common.MalformedDataException;
 import org.mixvote.election.json.DocumentFiles;
 import org.mixvote.election.json.Json;
+import org.mixvote.transport.http.CompressedDocument;
 import org.mixvote.transport.http.RequestLimit;
 import org.mixvote.transport.http.Response;
 import org.mixvote.transport.http.RouteHandler;
@@ -38,7 +35,7 @@ public final class VotingPage {
   private record HostConfiguration(int formatVersion, Hash electionId, List<String> replicas) {}
 
   private final byte[] html;
-  private final byte[] compressedHtml;
+  private final CompressedDocument document;
   private final String policyWithoutConnectSources;
 
   private VotingPage(byte[] html) {
@@ -48,7 +45,12 @@ public final class VotingPage {
           "expected the voting page, with its content security policy");
     }
     this.html = html;
-    compressedHtml = compressBytes(html);
+    // Whoever serves the page can read choices, so only the voter's own cache may store it.
+    document =
+        new CompressedDocument(
+            Response.of(200, "text/html; charset=utf-8", html)
+                .withHeader("cross-origin-opener-policy", "same-origin")
+                .withHeader("cache-control", "private, no-cache, no-transform"));
     policyWithoutConnectSources = policy.group(1);
   }
 
@@ -70,9 +72,7 @@ public final class VotingPage {
         request -> {
           String policy = buildPolicy(replicaUrls.get());
           return CompletableFuture.completedFuture(
-              request.getHeader("accept-encoding").orElse("").contains("gzip")
-                  ? createResponse(compressedHtml, policy).withHeader("content-encoding", "gzip")
-                  : createResponse(html, policy));
+              document.selectResponse(request).withHeader("content-security-policy", policy));
         };
     RouteHandler configurationHandler =
         _ -> {
@@ -96,22 +96,5 @@ public final class VotingPage {
             .collect(Collectors.joining(" "));
     return "%s; connect-src 'self' %s; frame-ancestors 'none'"
         .formatted(policyWithoutConnectSources, origins);
-  }
-
-  private static Response createResponse(byte[] body, String policy) {
-    return Response.of(200, "text/html; charset=utf-8", body)
-        .withHeader("content-security-policy", policy)
-        .withHeader("cross-origin-opener-policy", "same-origin")
-        .withHeader("cache-control", "no-store, no-transform");
-  }
-
-  private static byte[] compressBytes(byte[] bytes) {
-    ByteArrayOutputStream compressed = new ByteArrayOutputStream();
-    try (OutputStream stream = new GZIPOutputStream(compressed)) {
-      stream.write(bytes);
-    } catch (IOException exception) {
-      throw new UncheckedIOException(exception);
-    }
-    return compressed.toByteArray();
   }
 }

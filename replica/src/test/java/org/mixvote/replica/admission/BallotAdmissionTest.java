@@ -14,6 +14,7 @@ import org.mixvote.election.state.ElectionState;
 import org.mixvote.election.testing.ElectionDriver;
 import org.mixvote.election.testing.TestElection;
 import org.mixvote.replica.SingleReplicaBoard;
+import org.mixvote.transport.admission.ClientId;
 
 /** Tests admission while verification is suspended, so that admitted ballots stay pending. */
 class BallotAdmissionTest {
@@ -31,19 +32,20 @@ class BallotAdmissionTest {
               new EntryAdmission(board, state, Runnable::run),
               state,
               new BallotVerificationQueue(state::preverify, _ -> {}, 1),
-              Runnable::run,
+              _ -> Runnable::run,
               2);
       Entry revote = createEntry(0);
-      assertThat(admission.admitBallot(revote, "client")).isNotDone();
-      assertThat(admission.admitBallot(revote, "client")).isNotDone();
+      assertThat(admission.admitBallot(revote, ClientId.ofName("client"))).isNotDone();
+      assertThat(admission.admitBallot(revote, ClientId.ofName("client"))).isNotDone();
       admission.requireSpareCapacity("lookups");
 
-      assertThat(admission.admitBallot(createEntry(1), "client")).isNotDone();
+      assertThat(admission.admitBallot(createEntry(1), ClientId.ofName("client"))).isNotDone();
       assertThatThrownBy(() -> admission.requireSpareCapacity("lookups"))
           .hasMessageContaining("lookups are deferred");
-      CompletableFuture<Admission> shedRevote = admission.admitBallot(createEntry(0), "client");
+      CompletableFuture<Admission> shedRevote =
+          admission.admitBallot(createEntry(0), ClientId.ofName("client"));
       assertThat(shedRevote.exceptionNow()).hasMessageContaining("revotes are deferred");
-      assertThat(admission.admitBallot(createEntry(2), "client")).isNotDone();
+      assertThat(admission.admitBallot(createEntry(2), ClientId.ofName("client"))).isNotDone();
       assertThat(admission.getCounters()).containsEntry("pending_ballots", 3L);
     }
   }

@@ -22,6 +22,7 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.mixvote.election.state.rejection.Rejection;
 import org.mixvote.election.state.rejection.RejectionCode;
+import org.mixvote.transport.admission.ClientId;
 
 class BallotVerificationQueueTest {
   private static final int BLOCK_SIZE = 250;
@@ -51,17 +52,18 @@ class BallotVerificationQueueTest {
   }
 
   @Test
-  void floodOfInvalidBallotsDelaysValidBallotByOneBatch() {
-    var flood = submitBallots(20_000, INVALID_BALLOT, "flooder");
+  void floodThatFillsTheQueueLeavesAValidBallotInTheFirstBatch() {
+    var flood = submitBallots(FIRST_BALLOT_QUEUE_CAPACITY, INVALID_BALLOT, "flooder");
     var valid = verifyBallot(FIRST_BALLOT, false, "voter");
     workers.remove().run();
 
     assertThat(valid).isCompletedWithValue(Optional.empty());
-    assertThat(batches.get(1)).hasSize(1 + SUSPECT_BALLOTS_PER_BATCH).startsWith(FIRST_BALLOT);
+    assertThat(batches.getFirst().get(1)).isEqualTo(FIRST_BALLOT);
+    assertThat(batches.get(1)).hasSize(SUSPECT_BALLOTS_PER_BATCH);
     assertThat(flood.getFirst()).isCompletedWithValue(Optional.of(REJECTION));
     assertThat(flood).allMatch(CompletableFuture::isDone);
     assertThat(batches.stream().mapToInt(List::size).sum())
-        .isEqualTo(MAXIMUM_BATCH_SIZE + 1 + SUSPECT_QUEUE_CAPACITY);
+        .isEqualTo(MAXIMUM_BATCH_SIZE + SUSPECT_QUEUE_CAPACITY);
 
     var validFromSameAddress = verifyBallot(FIRST_BALLOT, false, "flooder");
     workers.remove().run();
@@ -83,7 +85,7 @@ class BallotVerificationQueueTest {
   void holdsBacklogUntilTheBoardResolvesBallotsAndThenTakesFirstBallots() {
     CompletableFuture<String> decision = new CompletableFuture<>();
     for (int count = 0; count < 2 * SubmissionWindow.MINIMUM_SIZE; count++) {
-      assertThat(queue.verifyBallot(REVOTE, true, "a", _ -> decision)).isNotDone();
+      assertThat(queue.verifyBallot(REVOTE, true, ClientId.ofName("a"), _ -> decision)).isNotDone();
     }
     workers.remove().run();
     var firstBallot = verifyBallot(FIRST_BALLOT, false, "a");
@@ -139,7 +141,7 @@ class BallotVerificationQueueTest {
           queue.verifyBallot(
               entry,
               Arrays.equals(entry, REVOTE),
-              "a",
+              ClientId.ofName("a"),
               _ -> {
                 mempool.add(decision);
                 return decision;
@@ -164,7 +166,8 @@ class BallotVerificationQueueTest {
 
   private CompletableFuture<Optional<Rejection>> verifyBallot(
       byte[] entry, boolean isRevote, String clientId) {
-    return queue.verifyBallot(entry, isRevote, clientId, CompletableFuture::completedFuture);
+    return queue.verifyBallot(
+        entry, isRevote, ClientId.ofName(clientId), CompletableFuture::completedFuture);
   }
 
   private List<CompletableFuture<Optional<Rejection>>> submitBallots(

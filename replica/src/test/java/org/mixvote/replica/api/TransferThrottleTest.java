@@ -10,7 +10,7 @@ class TransferThrottleTest {
   @Test
   void limitsEachRequestAndTheTotalOnlyWhilePollsAreOpen() {
     AtomicBoolean arePollsOpen = new AtomicBoolean(true);
-    TransferThrottle throttle = new TransferThrottle(arePollsOpen::get);
+    TransferThrottle throttle = TransferThrottle.createForTrustees(arePollsOpen::get);
     long[] delaysMillis =
         LongStream.generate(() -> throttle.reserveDelayNanos(1_000_000, 0) / 1_000_000)
             .limit(500)

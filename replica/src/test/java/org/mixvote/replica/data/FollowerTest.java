@@ -158,8 +158,7 @@ class FollowerTest {
       assertThatThrownBy(() -> getPath.apply("/checkpoint"))
           .hasMessageContaining("no current checkpoint");
       assertThat(getPath.apply("/tile/0/000.p/3").getBody()).hasSize(96);
-      assertThat(getPath.apply("/tile/0/000.p/3").getHeader("cache-control"))
-          .contains("public, max-age=31536000, immutable");
+      assertThat(getPath.apply("/tile/0/000.p/3").getHeader("cache-control")).contains("no-cache");
       assertThatThrownBy(() -> getPath.apply("/tile/0/000.p/4"))
           .hasMessageContaining("not on this board");
     }

@@ -6,12 +6,18 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.vertx.core.Vertx;
 import io.vertx.core.http.HttpServerOptions;
+import java.io.ByteArrayInputStream;
 import java.net.URI;
+import java.net.http.HttpClient;
+import java.net.http.HttpHeaders;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Semaphore;
 import java.util.stream.Stream;
+import java.util.zip.GZIPInputStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -40,9 +46,8 @@ class LogRoutesTest {
   }
 
   @Test
-  void voterGetsTheManifestAndCheckpointWhileDownloadsAreAtTheirLimit()
-      throws InterruptedException {
-    URI url = startListener();
+  void othersAreServedWhileFourClientsHoldAllDownloadPermits() throws InterruptedException {
+    URI url = startListener(0);
     List<HttpEndpoint> auditors =
         Stream.generate(() -> HttpEndpoint.openMultiplexed(vertx, url))
             .limit(AUDITOR_COUNT)
@@ -55,7 +60,10 @@ class LogRoutesTest {
     }
 
     try (HttpEndpoint voter = HttpEndpoint.open(vertx, url)) {
-      assertThatThrownBy(voter.get("/tile/0/000.p/3", MAXIMUM_BYTE_COUNT, TIMEOUT)::join)
+      assertThat(voter.get("/tile/0/000.p/3", MAXIMUM_BYTE_COUNT, TIMEOUT).join().getBody())
+          .hasSize(96);
+      assertThatThrownBy(
+              auditors.getFirst().get("/tile/0/000.p/3", MAXIMUM_BYTE_COUNT, TIMEOUT)::join)
           .hasMessageContaining("too many public_download requests");
       assertThat(voter.get("/manifest.json", MAXIMUM_BYTE_COUNT, TIMEOUT).join().getBody())
           .isEqualTo(ELECTION.getManifest().toBytes());
@@ -66,9 +74,42 @@ class LogRoutesTest {
     auditors.forEach(HttpEndpoint::close);
   }
 
-  private URI startListener() {
+  @Test
+  void cacheRevalidatesTilesAndGetsThoseOfTheNextElection() throws Exception {
+    String path = "/tile/0/000.p/3";
+    URI rehearsal = startListener(0).resolve(path);
+    HttpHeaders cached = sendRequest(rehearsal, "accept", "*/*").headers();
+    String tag = cached.firstValue("etag").orElse("none");
+
+    assertThat(cached.firstValue("cache-control")).contains("no-cache");
+    assertThat(sendRequest(rehearsal, "if-none-match", tag).statusCode()).isEqualTo(304);
+    assertThat(sendRequest(startListener(1).resolve(path), "if-none-match", tag).body())
+        .hasSize(96);
+  }
+
+  @Test
+  void manifestIsCompressedOnlyForClientsThatAcceptIt() throws Exception {
+    URI url = startListener(0).resolve("/manifest.json");
+    byte[] compressed = sendRequest(url, "accept-encoding", "br, gzip;q=0.5").body();
+
+    assertThat(new GZIPInputStream(new ByteArrayInputStream(compressed)))
+        .hasBinaryContent(ELECTION.getManifest().toBytes());
+    assertThat(sendRequest(url, "accept-encoding", "gzip;q=0, br").body())
+        .isEqualTo(ELECTION.getManifest().toBytes());
+  }
+
+  private static HttpResponse<byte[]> sendRequest(URI url, String header, String value)
+      throws Exception {
+    try (HttpClient client = HttpClient.newHttpClient()) {
+      return client.send(
+          HttpRequest.newBuilder(url).header(header, value).build(),
+          HttpResponse.BodyHandlers.ofByteArray());
+    }
+  }
+
+  private URI startListener(int firstTick) {
     MemoryLog log = new MemoryLog(ELECTION);
-    log.appendEntries(MemoryLog.createTicks(0, 3));
+    log.appendEntries(MemoryLog.createTicks(firstTick, firstTick + 3));
     ReadCapacity capacity = ReadCapacity.createPublic();
     Router router =
         new Router()

@@ -48,6 +48,7 @@ public record Fault(
     return switch (action) {
       case KILL, PAUSE, PARTITION, FILL_DISK -> true;
       case STALL -> timeoutFraction == null;
+      case HOLD_CONNECTIONS, LIMIT_DESCRIPTORS -> false;
       case RESTART, SNAPSHOT_DISK, WITHHOLD, CHEAT, RUN_TWICE, FLOOD, POSTPONE, MARK_BALLOT ->
           false;
     };

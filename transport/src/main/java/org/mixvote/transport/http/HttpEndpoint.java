@@ -2,9 +2,7 @@ package org.mixvote.transport.http;
 
 import io.netty.handler.codec.http2.Http2Error;
 import io.netty.handler.codec.http2.Http2Exception;
-import io.vertx.core.Closeable;
 import io.vertx.core.Context;
-import io.vertx.core.Future;
 import io.vertx.core.Vertx;
 import io.vertx.core.http.Http2Settings;
 import io.vertx.core.http.HttpClientAgent;
@@ -13,8 +11,6 @@ import io.vertx.core.http.HttpMethod;
 import io.vertx.core.http.HttpVersion;
 import io.vertx.core.http.PoolOptions;
 import io.vertx.core.http.RequestOptions;
-import io.vertx.core.internal.CloseFuture;
-import io.vertx.core.internal.VertxInternal;
 import java.lang.ref.Reference;
 import java.net.URI;
 import java.time.Duration;
@@ -24,6 +20,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.mixvote.common.MalformedDataException;
+import org.mixvote.transport.VertxInternals;
 
 /**
  * A thread-safe HTTP client for one base URL, with a limit on the size and time of each response.
@@ -37,7 +34,7 @@ public final class HttpEndpoint implements AutoCloseable {
   private static final int MAXIMUM_QUEUED_REQUEST_COUNT = 16_384;
 
   /** Below the idle timeout of every listener, so that the client closes first. */
-  private static final int KEEP_ALIVE_SECONDS = 30;
+  private static final int KEEP_ALIVE_SECONDS = 6;
 
   /** Below the idle timeout of a node listener. */
   private static final int NODE_KEEP_ALIVE_SECONDS = 100;
@@ -69,7 +66,7 @@ public final class HttpEndpoint implements AutoCloseable {
     this.baseUrlSource = () -> baseUrl;
     this.basePath = baseUrl.getRawPath().replaceFirst("/+$", "");
     // A context of its own spreads the endpoints of a process over the event loops.
-    this.context = ((VertxInternal) vertx).createEventLoopContext();
+    this.context = VertxInternals.createEventLoopContext(vertx);
     this.client =
         vertx
             .httpClientBuilder()
@@ -108,7 +105,13 @@ public final class HttpEndpoint implements AutoCloseable {
   /** Opens a client with the protocol and TLS configuration in {@code options}. */
   public static HttpEndpoint open(
       Vertx vertx, URI baseUrl, HttpClientOptions options, int connectionCount) {
-    return new HttpEndpoint(vertx, baseUrl, options, connectionCount, KEEP_ALIVE_SECONDS);
+    boolean isNodeClient = options.getKeyCertOptions() != null;
+    return new HttpEndpoint(
+        vertx,
+        baseUrl,
+        options,
+        connectionCount,
+        isNodeClient ? NODE_KEEP_ALIVE_SECONDS : KEEP_ALIVE_SECONDS);
   }
 
   /** Opens an HTTP/2 client. Without TLS the server must accept HTTP/2 with prior knowledge. */
@@ -191,10 +194,7 @@ public final class HttpEndpoint implements AutoCloseable {
             .toCompletionStage()
             .toCompletableFuture()
             .orTimeout(CLOSE_TIMEOUT_MILLIS, TimeUnit.MILLISECONDS);
-    Closeable hook = Future.fromCompletionStage(closing).otherwiseEmpty()::onComplete;
-    CloseFuture vertxClosing = ((VertxInternal) context.owner()).closeFuture();
-    vertxClosing.add(hook);
-    var _ = closing.handle((_, _) -> vertxClosing.remove(hook));
+    VertxInternals.delayClose(context.owner(), closing);
   }
 
   @SuppressWarnings("ReachabilityFenceUsage")

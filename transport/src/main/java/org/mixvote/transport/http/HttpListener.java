@@ -17,12 +17,19 @@ import java.net.UnknownHostException;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.LongAdder;
 import java.util.function.Supplier;
 import org.mixvote.transport.Futures;
+import org.mixvote.transport.VertxFactory;
+import org.mixvote.transport.VertxInternals;
+import org.mixvote.transport.admission.AdmittingServerChannel;
+import org.mixvote.transport.admission.ConnectionTable;
+import org.mixvote.transport.admission.TrustedProxies;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -45,7 +52,8 @@ public final class HttpListener {
   private final Vertx vertx;
   private final Router router;
   private final HttpServerOptions serverOptions;
-  private final ConnectionLimiter connectionLimiter;
+  private final ConnectionTable connections;
+  private final LongAdder abortedTransferCount = new LongAdder();
   private final List<HttpServer> servers = new CopyOnWriteArrayList<>();
   private volatile String deploymentId = "";
   private volatile int port;
@@ -55,30 +63,53 @@ public final class HttpListener {
     this.router = router;
     this.serverOptions = serverOptions;
     this.vertx = vertx;
-    this.connectionLimiter = new ConnectionLimiter(limits);
+    this.connections = new ConnectionTable(limits.connections());
   }
 
   /**
    * Binds a listener. Fails with an {@link IOException} if the address is unavailable, or if it is
    * not a loopback address and TLS is off.
    *
+   * @param vertx an instance from {@link VertxFactory}
    * @param options host, port (0 for an ephemeral one) and TLS configuration
    */
   public static CompletableFuture<HttpListener> start(
       Vertx vertx, HttpServerOptions options, Router router, ListenerLimits limits) {
+    return start(vertx, options, router, limits, TrustedProxies.NONE);
+  }
+
+  /** Binds a listener whose clients may connect through {@code proxies}. */
+  public static CompletableFuture<HttpListener> start(
+      Vertx vertx,
+      HttpServerOptions options,
+      Router router,
+      ListenerLimits limits,
+      TrustedProxies proxies) {
     String errorPrefix = "cannot listen on " + options.getHost() + ":" + options.getPort() + ": ";
     if (!options.isSsl() && !isLoopbackHost(options.getHost())) {
       return CompletableFuture.failedFuture(
           new IOException(
               errorPrefix + "plain HTTP is served only on loopback; configure a TLS certificate"));
     }
-    HttpListener listener = new HttpListener(vertx, applyLimits(options, limits), router, limits);
+    HttpListener listener = new HttpListener(vertx, applyLimits(options), router, limits);
     SocketAddress address =
         options.getPort() == 0
             ? SocketAddress.sharedRandomPort(EPHEMERAL_PORT_ID.incrementAndGet(), options.getHost())
             : SocketAddress.inetSocketAddress(options.getPort(), options.getHost());
     // Vert.x deploys each distinct instance on its own event loop.
-    Supplier<Deployable> serverFactory = () -> _ -> listener.startServer(address, limits);
+    Supplier<Deployable> serverFactory =
+        () ->
+            context -> {
+              VertxInternals.setServerChannelFactory(
+                  context,
+                  () ->
+                      new AdmittingServerChannel(
+                          listener.connections,
+                          limits.eventLoopCount(),
+                          proxies,
+                          /* concealsAddresses= */ true));
+              return listener.startServer(address, limits);
+            };
     CompletableFuture<HttpListener> result = new CompletableFuture<>();
     vertx
         .deployVerticle(
@@ -99,11 +130,14 @@ public final class HttpListener {
   }
 
   public int getOpenConnectionCount() {
-    return connectionLimiter.getOpenCount();
+    return connections.getDescriptorCount();
   }
 
-  public long getRefusedConnectionCount() {
-    return connectionLimiter.getRefusedCount();
+  /** Returns the number of refused or evicted connections and aborted transfers, by reason. */
+  public Map<String, Long> getRefusalCounts() {
+    Map<String, Long> counts = connections.getRefusalCounts();
+    counts.put("slow_transfer", abortedTransferCount.sum());
+    return counts;
   }
 
   /** Presents {@code certificate} on later connections. It blocks, like {@link #close}. */
@@ -136,7 +170,9 @@ public final class HttpListener {
   private Future<HttpServer> startServer(SocketAddress address, ListenerLimits limits) {
     TransferMonitor transferMonitor =
         new TransferMonitor(
-            limits.maximumTransferCount() / limits.eventLoopCount(), limits.transferTimeout());
+            limits.maximumTransferCount() / limits.eventLoopCount(),
+            limits.transferTimeout(),
+            abortedTransferCount);
     vertx.setPeriodic(
         limits.transferTimeout().dividedBy(10).toMillis(),
         _ -> transferMonitor.abortExpiredTransfers());
@@ -145,7 +181,8 @@ public final class HttpListener {
         .connectionHandler(
             connection -> {
               FlushConsolidation.installHandler(connection);
-              connectionLimiter.admitConnection(connection);
+              // A client's protocol errors close its connection and must not fill the log.
+              connection.exceptionHandler(_ -> {});
             })
         .exceptionHandler(failure -> LOGGER.debug("connection set-up failed", failure))
         .requestHandler(request -> router.dispatchRequest(request, transferMonitor))
@@ -154,7 +191,7 @@ public final class HttpListener {
         .onSuccess(server -> port = server.actualPort());
   }
 
-  private static HttpServerOptions applyLimits(HttpServerOptions options, ListenerLimits limits) {
+  private static HttpServerOptions applyLimits(HttpServerOptions options) {
     return new HttpServerOptions(options)
         .setUseAlpn(options.isSsl())
         .setAcceptBacklog(4096)
@@ -167,10 +204,7 @@ public final class HttpListener {
         // so a client that resets its streams gets no more work done than one that waits.
         .setHttp2RstFloodMaxRstFramePerWindow(MAXIMUM_RESET_COUNT_PER_SECOND)
         .setHttp2RstFloodWindowDuration(1)
-        .setHttp2RstFloodWindowDurationTimeUnit(TimeUnit.SECONDS)
-        // Only writes count as activity, so sending a request byte by byte does not extend it.
-        .setWriteIdleTimeout(Math.toIntExact(limits.idleTimeout().toMillis()))
-        .setIdleTimeoutUnit(TimeUnit.MILLISECONDS);
+        .setHttp2RstFloodWindowDurationTimeUnit(TimeUnit.SECONDS);
   }
 
   private static boolean isLoopbackHost(String host) {

@@ -1,42 +1,43 @@
 package org.mixvote.transport.http;
 
 import java.time.Duration;
+import org.mixvote.transport.admission.ConnectionLimits;
+import org.mixvote.transport.admission.DescriptorBudget;
 
 /**
  * Resource limits of one listener.
  *
  * @param eventLoopCount event loops that serve its connections
- * @param maximumConnectionCount open connections
- * @param maximumConnectionCountPerAddress open connections of one address other than loopback
  * @param maximumTransferCount request and response bodies in transfer
  * @param transferTimeout time for a client to send or receive one body
- * @param idleTimeout time after which a connection on which nothing was written is closed
  */
 public record ListenerLimits(
     int eventLoopCount,
-    int maximumConnectionCount,
-    int maximumConnectionCountPerAddress,
+    ConnectionLimits connections,
     int maximumTransferCount,
-    Duration transferTimeout,
-    Duration idleTimeout) {
+    Duration transferTimeout) {
   private static final int PROCESSOR_COUNT = Runtime.getRuntime().availableProcessors();
+
+  /** A node replaces these connection limits with those of its own budget. */
+  private static final DescriptorBudget DEFAULT_BUDGET =
+      new DescriptorBudget(DescriptorBudget.RECOMMENDED_DESCRIPTOR_LIMIT, 1);
 
   public static final ListenerLimits PUBLIC =
       new ListenerLimits(
-          Math.clamp(PROCESSOR_COUNT / 2, 1, 4),
-          50_000,
-          1024,
+          Math.min(PROCESSOR_COUNT, 16),
+          DEFAULT_BUDGET.getPublicLimits(),
           16_384,
-          Duration.ofSeconds(30),
-          Duration.ofSeconds(40));
+          Duration.ofSeconds(30));
   public static final ListenerLimits NODE =
       new ListenerLimits(
           Math.clamp(PROCESSOR_COUNT / 4, 1, 2),
+          DEFAULT_BUDGET.getNodeLimits(),
           4096,
-          1024,
-          4096,
-          Duration.ofSeconds(60),
-          Duration.ofSeconds(120));
+          Duration.ofSeconds(60));
   public static final ListenerLimits ADMIN =
-      new ListenerLimits(1, 64, 64, 64, Duration.ofSeconds(30), Duration.ofSeconds(40));
+      new ListenerLimits(1, DescriptorBudget.ADMIN_LIMITS, 64, Duration.ofSeconds(30));
+
+  public ListenerLimits withConnections(ConnectionLimits limits) {
+    return new ListenerLimits(eventLoopCount, limits, maximumTransferCount, transferTimeout);
+  }
 }

@@ -2,7 +2,6 @@ package org.mixvote.transport.http;
 
 import io.vertx.core.MultiMap;
 import io.vertx.core.http.HttpServerRequest;
-import io.vertx.core.net.SocketAddress;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Objects;
@@ -10,6 +9,7 @@ import java.util.Optional;
 import javax.net.ssl.SSLSession;
 import org.jspecify.annotations.Nullable;
 import org.mixvote.common.MalformedDataException;
+import org.mixvote.transport.admission.ClientId;
 
 /** A request whose body has been read completely. Usable from any thread. */
 public final class Request {
@@ -17,14 +17,15 @@ public final class Request {
   private final Map<String, String> queryParameters = new HashMap<>();
   private final MultiMap headers;
   private final byte[] body;
-  private final SocketAddress remoteAddress;
+  private final ClientId client;
   private final @Nullable SSLSession tlsSession;
 
-  Request(HttpServerRequest request, Map<String, String> pathParameters, byte[] body) {
+  Request(
+      HttpServerRequest request, ClientId client, Map<String, String> pathParameters, byte[] body) {
     this.pathParameters = pathParameters;
     this.headers = request.headers();
     this.body = body;
-    this.remoteAddress = request.remoteAddress();
+    this.client = client;
     this.tlsSession = request.sslSession();
     try {
       request.params().forEach(queryParameters::putIfAbsent);
@@ -61,9 +62,9 @@ public final class Request {
     return body;
   }
 
-  /** Returns a key that is equal for the requests of one client. It is not authenticated. */
-  public String getClientId() {
-    return ClientAddresses.identifyClient(remoteAddress);
+  /** Returns the node key on a node listener, and otherwise the client's address. */
+  public ClientId getClientId() {
+    return client;
   }
 
   public Optional<SSLSession> getTlsSession() {

@@ -6,6 +6,7 @@ import java.util.HashMap;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
+import org.mixvote.common.Hash;
 
 /** A complete HTTP response. The body is shared, not copied, and must not be modified. */
 public final class Response {
@@ -46,6 +47,11 @@ public final class Response {
     Map<String, String> extendedHeaders = new HashMap<>(headers);
     extendedHeaders.put(name.toLowerCase(Locale.ROOT), value);
     return new Response(statusCode, extendedHeaders, body);
+  }
+
+  /** Adds the hash of the body as its entity tag, with which a cache can revalidate its copy. */
+  public Response withEntityTag() {
+    return withHeader("etag", "\"" + Hash.compute(body).toHex() + "\"");
   }
 
   public int getStatusCode() {

@@ -4,6 +4,7 @@ import java.io.IOException;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import org.mixvote.transport.Futures;
+import org.mixvote.transport.admission.FairExecutor;
 
 /** Answers the requests of one route. {@link Router} describes how failures become responses. */
 @FunctionalInterface
@@ -21,6 +22,16 @@ public interface RouteHandler {
   static RouteHandler startOn(Executor executor, RouteHandler handler) {
     return request ->
         CompletableFuture.completedFuture(request).thenComposeAsync(handler::handle, executor);
+  }
+
+  /** Returns a handler that calls {@code handler} in the client's share of {@code executor}. */
+  static RouteHandler startOn(FairExecutor executor, RouteHandler handler) {
+    return request -> startOn(executor.getExecutor(request.getClientId()), handler).handle(request);
+  }
+
+  /** Returns a handler that runs {@code handler} in the client's share of {@code executor}. */
+  static RouteHandler runOn(FairExecutor executor, Blocking handler) {
+    return request -> runOn(executor.getExecutor(request.getClientId()), handler).handle(request);
   }
 
   /** Returns a handler that runs {@code handler} on {@code executor}. */

@@ -41,11 +41,11 @@ public final class Router {
     return this;
   }
 
-  /** Wraps the handlers of the routes added so far whose pattern contains {@code patternText}. */
-  public void decorateHandlers(String patternText, UnaryOperator<RouteHandler> decorator) {
+  /** Wraps the handlers of the routes added so far whose pattern starts with {@code pathPrefix}. */
+  public void decorateHandlers(String pathPrefix, UnaryOperator<RouteHandler> decorator) {
     routes.replaceAll(
         route ->
-            String.join("/", route.patternSegments()).contains(patternText)
+            String.join("/", route.patternSegments()).startsWith(pathPrefix)
                 ? new Route(
                     route.method(),
                     route.patternSegments(),
@@ -55,7 +55,10 @@ public final class Router {
                 : route);
   }
 
-  /** Lets pages of any origin use the routes. Only for routes that need no authentication. */
+  /**
+   * Lets pages of any origin use the routes, and tells browsers to keep using TLS. Only for routes
+   * that need no authentication.
+   */
   public Router allowCrossOriginRequests() {
     allowsCrossOriginRequests = true;
     return this;
@@ -84,6 +87,9 @@ public final class Router {
           .response()
           .putHeader("access-control-allow-origin", "*")
           .putHeader("access-control-expose-headers", "retry-after");
+      if (request.isSSL()) {
+        request.response().putHeader("strict-transport-security", "max-age=31536000");
+      }
       if (request.method().equals(HttpMethod.OPTIONS)) {
         exchange.sendResponse(createPreflightResponse());
         return;
@@ -96,14 +102,17 @@ public final class Router {
     }
     String path = Objects.requireNonNullElse(request.path(), "");
     List<String> segments = Route.splitPath(path);
+    HttpMethod method =
+        request.method().equals(HttpMethod.HEAD) ? HttpMethod.GET : request.method();
     List<String> allowedMethods = new ArrayList<>();
     for (Route route : routes) {
       Optional<Map<String, String>> parameters = route.matchPath(segments);
-      if (parameters.isPresent() && route.method().equals(request.method())) {
+      if (parameters.isPresent() && route.method().equals(method)) {
         exchange.serveRoute(route, parameters.get());
         return;
       } else if (parameters.isPresent()) {
-        allowedMethods.add(route.method().name());
+        allowedMethods.add(
+            route.method().equals(HttpMethod.GET) ? "GET, HEAD" : route.method().name());
       }
     }
     exchange.sendResponse(

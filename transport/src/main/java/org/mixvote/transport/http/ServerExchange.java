@@ -5,10 +5,11 @@ import io.vertx.core.Future;
 import io.vertx.core.Vertx;
 import io.vertx.core.buffer.Buffer;
 import io.vertx.core.http.HttpHeaders;
+import io.vertx.core.http.HttpMethod;
 import io.vertx.core.http.HttpServerRequest;
 import io.vertx.core.http.HttpServerResponse;
 import io.vertx.core.http.HttpVersion;
-import io.vertx.core.http.impl.HttpServerConnection;
+import java.time.Duration;
 import java.util.Map;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.TimeoutException;
@@ -16,6 +17,9 @@ import org.jspecify.annotations.Nullable;
 import org.mixvote.common.MalformedDataException;
 import org.mixvote.common.VerificationException;
 import org.mixvote.transport.Futures;
+import org.mixvote.transport.VertxInternals;
+import org.mixvote.transport.admission.AcceptedChannel;
+import org.mixvote.transport.admission.ClientId;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -34,13 +38,35 @@ final class ServerExchange {
   private final HttpServerRequest request;
   private final TransferMonitor transferMonitor;
   private final Context context = Vertx.currentContext();
-  private @Nullable Runnable permitRelease;
+  private final AcceptedChannel channel;
+  private final ClientId client;
+  private @Nullable RequestLimit permitSource;
+  private volatile long transferStartNanos;
+  private boolean hasEnded;
   private Buffer body = Buffer.buffer(0);
   private boolean isReading = true;
 
   ServerExchange(HttpServerRequest request, TransferMonitor transferMonitor) {
     this.request = request;
     this.transferMonitor = transferMonitor;
+    channel =
+        (AcceptedChannel)
+            VertxInternals.findHandlerContext(request.connection()).orElseThrow().channel();
+    client = channel.beginRequest(request.headers());
+  }
+
+  ClientId getClient() {
+    return client;
+  }
+
+  /** Returns whether the current transfer began over {@code duration} ago. Thread-safe. */
+  boolean hasTransferredFor(Duration duration) {
+    return System.nanoTime() - transferStartNanos > duration.toNanos();
+  }
+
+  /** Aborts the current transfer, unless it ends first. Thread-safe. */
+  void scheduleAbort() {
+    context.runOnContext(_ -> transferMonitor.abortTransfer(this));
   }
 
   void serveRoute(Route route, Map<String, String> pathParameters) {
@@ -55,7 +81,7 @@ final class ServerExchange {
       sendFailure(route, exception);
       return;
     }
-    transferMonitor.addTransfer(this);
+    startTransfer();
     request.exceptionHandler(_ -> abandonReading());
     request.handler(chunk -> appendChunk(route, chunk));
     request.endHandler(_ -> invokeHandler(route, pathParameters));
@@ -68,15 +94,28 @@ final class ServerExchange {
       releaseResources();
       return;
     }
+    startTransfer();
     if (response.getBody().length <= SMALL_BODY_BYTE_COUNT) {
-      releaseResources();
+      releasePermit();
+    } else if (permitSource != null) {
+      permitSource.markRevocable(this);
     }
-    transferMonitor.addTransfer(this);
     output.setStatusCode(response.getStatusCode()).putHeader("x-content-type-options", "nosniff");
     // A cache in front of a replica must not keep "absent" or any other answer that can change.
     output.putHeader("cache-control", "no-store");
     response.getHeaders().forEach(output::putHeader);
-    output.end(Buffer.buffer(response.getBody())).onComplete(_ -> releaseResources());
+    writeBody(response, output).onComplete(_ -> releaseResources());
+  }
+
+  private Future<Void> writeBody(Response response, HttpServerResponse output) {
+    String cachedTags = request.getHeader(HttpHeaders.IF_NONE_MATCH);
+    if (cachedTags != null && response.getHeader("etag").filter(cachedTags::contains).isPresent()) {
+      return output.setStatusCode(304).end();
+    }
+    if (request.method().equals(HttpMethod.HEAD)) {
+      return output.putHeader("content-length", Integer.toString(response.getBody().length)).end();
+    }
+    return output.end(Buffer.buffer(response.getBody()));
   }
 
   /** Disconnects a client that sends or receives too slowly. */
@@ -86,8 +125,7 @@ final class ServerExchange {
     if (request.version() == HttpVersion.HTTP_2 && !request.response().ended()) {
       request.response().reset(HTTP2_CANCEL);
     } else {
-      // HttpConnection.close() waits until the client has read everything that is queued.
-      var _ = ((HttpServerConnection) request.connection()).channelHandlerContext().close();
+      channel.abortConnection();
     }
   }
 
@@ -130,7 +168,8 @@ final class ServerExchange {
     try {
       acquirePermit(route.limit());
       Future.fromCompletionStage(
-              route.handler().handle(new Request(request, pathParameters, bodyBytes)), context)
+              route.handler().handle(new Request(request, client, pathParameters, bodyBytes)),
+              context)
           .onComplete(this::sendResponse, failure -> sendFailure(route, failure));
     } catch (RuntimeException exception) {
       sendFailure(route, exception);
@@ -165,9 +204,15 @@ final class ServerExchange {
     };
   }
 
+  private void startTransfer() {
+    transferStartNanos = System.nanoTime();
+    transferMonitor.addTransfer(this);
+  }
+
   private void acquirePermit(RequestLimit limit) {
-    if (permitRelease == null) {
-      permitRelease = limit.acquirePermit(request);
+    if (permitSource == null) {
+      limit.acquirePermit(this);
+      permitSource = limit;
     }
   }
 
@@ -189,9 +234,17 @@ final class ServerExchange {
 
   private void releaseResources() {
     transferMonitor.removeTransfer(this);
-    if (permitRelease != null) {
-      permitRelease.run();
-      permitRelease = null;
+    releasePermit();
+    if (!hasEnded) {
+      hasEnded = true;
+      channel.endRequest();
+    }
+  }
+
+  private void releasePermit() {
+    if (permitSource != null) {
+      permitSource.releasePermit(this);
+      permitSource = null;
     }
   }
 }

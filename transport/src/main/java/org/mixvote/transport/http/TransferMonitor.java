@@ -1,39 +1,51 @@
 package org.mixvote.transport.http;
 
 import java.time.Duration;
-import java.util.LinkedHashMap;
-import java.util.SequencedMap;
+import java.util.concurrent.atomic.LongAdder;
+import org.mixvote.transport.admission.FairShareTable;
 
 /**
  * Tracks the exchanges of one event loop that wait for their client to send or receive a body.
  *
- * <p>At capacity the oldest transfer is aborted, so slow clients cannot lock out fast ones.
+ * <p>At capacity the heaviest client's oldest transfer is aborted.
  */
 final class TransferMonitor {
   private final int capacity;
-  private final long timeoutNanos;
-  private final SequencedMap<ServerExchange, Long> startTimes = new LinkedHashMap<>();
+  private final Duration timeout;
+  private final LongAdder abortedCount;
+  private final FairShareTable<ServerExchange> transfers = new FairShareTable<>();
 
-  TransferMonitor(int capacity, Duration timeout) {
+  TransferMonitor(int capacity, Duration timeout, LongAdder abortedCount) {
     this.capacity = capacity;
-    this.timeoutNanos = timeout.toNanos();
+    this.timeout = timeout;
+    this.abortedCount = abortedCount;
   }
 
   void addTransfer(ServerExchange exchange) {
-    startTimes.put(exchange, System.nanoTime());
-    if (startTimes.size() > capacity) {
-      startTimes.pollFirstEntry().getKey().abortTransfer();
+    if (transfers.countItems() >= capacity) {
+      abortTransfer(transfers.findHeaviestItem().orElseThrow());
     }
+    transfers.addItem(exchange.getClient(), exchange);
   }
 
   void removeTransfer(ServerExchange exchange) {
-    startTimes.remove(exchange);
+    transfers.removeItem(exchange);
+  }
+
+  /** Does nothing if the transfer has ended. */
+  void abortTransfer(ServerExchange exchange) {
+    if (transfers.removeItem(exchange)) {
+      abortedCount.increment();
+      exchange.abortTransfer();
+    }
   }
 
   void abortExpiredTransfers() {
-    long now = System.nanoTime();
-    while (!startTimes.isEmpty() && now - startTimes.firstEntry().getValue() > timeoutNanos) {
-      startTimes.pollFirstEntry().getKey().abortTransfer();
+    while (transfers
+        .findOldestItem()
+        .filter(oldest -> oldest.hasTransferredFor(timeout))
+        .isPresent()) {
+      abortTransfer(transfers.findOldestItem().orElseThrow());
     }
   }
 }

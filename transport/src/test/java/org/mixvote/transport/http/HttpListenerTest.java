@@ -7,10 +7,8 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.vertx.core.Vertx;
 import io.vertx.core.http.HttpClientOptions;
 import io.vertx.core.http.HttpServerOptions;
-import io.vertx.core.net.SocketAddress;
 import java.io.IOException;
 import java.net.InetAddress;
-import java.net.InetSocketAddress;
 import java.net.Socket;
 import java.net.URI;
 import java.time.Duration;
@@ -23,10 +21,12 @@ import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.mixvote.transport.VertxFactory;
+import org.mixvote.transport.admission.ConnectionLimits;
 
 class HttpListenerTest {
   private static final Duration TIMEOUT = Duration.ofSeconds(60);
-  private static final Vertx VERTX = Vertx.vertx();
+  private static final Vertx VERTX = VertxFactory.createVertx(2);
 
   private final RequestLimit limit = new RequestLimit("test", 1);
   private final CompletableFuture<Request> suspendedRequest = new CompletableFuture<>();
@@ -67,7 +67,7 @@ class HttpListenerTest {
   @ValueSource(booleans = {false, true})
   void drainingAnswersRequestsInFlightAndRefusesNewOnes(boolean usesHttp2)
       throws InterruptedException {
-    HttpListener listener = startListener(new ListenerLimits(2, 64, 64, 64, TIMEOUT, TIMEOUT));
+    HttpListener listener = startListener(createLimits(2, TIMEOUT, TIMEOUT));
     URI url = getUrl(listener);
     HttpEndpoint endpoint =
         usesHttp2 ? HttpEndpoint.openMultiplexed(VERTX, url) : HttpEndpoint.open(VERTX, url);
@@ -141,7 +141,7 @@ class HttpListenerTest {
   @Test
   void disconnectsSlowSenderWhichHoldsNoPermit() throws IOException {
     HttpListener listener =
-        startListener(new ListenerLimits(2, 8, 8, 8, Duration.ofSeconds(2), Duration.ofHours(1)));
+        startListener(createLimits(2, Duration.ofSeconds(2), Duration.ofHours(1)));
     try (Socket socket =
             sendText(listener, "POST /echo HTTP/1.1\r\nHost: a\r\nContent-Length: 9\r\n\r\nabc");
         HttpEndpoint endpoint = HttpEndpoint.open(VERTX, getUrl(listener))) {
@@ -154,7 +154,7 @@ class HttpListenerTest {
   void discardsTheResponseOfAClientThatDoesNotRead() throws IOException, InterruptedException {
     int bodyByteCount = 16 << 20;
     HttpListener listener =
-        startListener(new ListenerLimits(1, 8, 8, 8, Duration.ofSeconds(1), Duration.ofHours(1)));
+        startListener(createLimits(1, Duration.ofSeconds(1), Duration.ofHours(1)));
     try (Socket socket = sendText(listener, "GET /suspend HTTP/1.1\r\nHost: a\r\n\r\n")) {
       suspendedRequest.join();
       suspendedResponse.complete(Response.ofBytes(new byte[bodyByteCount]));
@@ -202,8 +202,7 @@ class HttpListenerTest {
 
   @Test
   void disconnectsClientsThatSendNoCompleteRequest() throws IOException {
-    HttpListener listener =
-        startListener(new ListenerLimits(1, 8, 8, 8, TIMEOUT, Duration.ofMillis(200)));
+    HttpListener listener = startListener(createLimits(1, TIMEOUT, Duration.ofMillis(200)));
     for (String text : List.of("", "GET /echo HTTP/1.1\r\nHost:")) {
       try (Socket socket = sendText(listener, text)) {
         assertThat(socket.getInputStream().read()).isEqualTo(-1);
@@ -222,39 +221,6 @@ class HttpListenerTest {
           .asString(UTF_8)
           .contains("413", "body_too_large");
     }
-  }
-
-  @Test
-  void limitsPermitsInTotalAndPerClient() {
-    PermitCounter permits = new PermitCounter(3, 1);
-    assertThat(Stream.of("a", "a", "b", "c", "d").map(permits::tryAcquirePermit))
-        .containsExactly(true, false, true, true, false);
-    permits.releasePermit("a");
-    assertThat(permits.tryAcquirePermit("a")).isTrue();
-  }
-
-  @Test
-  void closesAndCountsConnectionsBeyondTheLimit() {
-    HttpListener listener = startListener(new ListenerLimits(1, 1, 1, 8, TIMEOUT, TIMEOUT));
-    try (HttpEndpoint first = HttpEndpoint.open(VERTX, getUrl(listener));
-        HttpEndpoint second = HttpEndpoint.open(VERTX, getUrl(listener))) {
-      first.get("/items/1/a", 99, TIMEOUT).join();
-      assertThatThrownBy(second.get("/items/1/a", 99, TIMEOUT)::join)
-          .hasCauseInstanceOf(IOException.class);
-      assertThat(listener.getRefusedConnectionCount()).isEqualTo(1);
-    }
-  }
-
-  @Test
-  void identifiesClientsByAddressOrPrefixOrLoopbackConnection() {
-    assertThat(
-            Stream.of("192.0.2.1", "2001:db8:0:1:2:3:4:5", "127.0.0.1")
-                .map(
-                    host ->
-                        ClientAddresses.identifyClient(
-                            SocketAddress.inetSocketAddress(
-                                new InetSocketAddress(InetAddress.ofLiteral(host), 7)))))
-        .containsExactly("c0000201", "20010db800000001", "loopback:7");
   }
 
   @Test
@@ -285,6 +251,12 @@ class HttpListenerTest {
     HttpServerOptions options = new HttpServerOptions().setHost("0.0.0.0").setPort(0);
     assertThatThrownBy(HttpListener.start(VERTX, options, router, ListenerLimits.PUBLIC)::join)
         .hasMessageContaining("only on loopback");
+  }
+
+  private static ListenerLimits createLimits(
+      int eventLoopCount, Duration transferTimeout, Duration idleTimeout) {
+    return new ListenerLimits(
+        eventLoopCount, new ConnectionLimits(64, 64, 64, idleTimeout), 64, transferTimeout);
   }
 
   private HttpListener startListener(ListenerLimits limits) {

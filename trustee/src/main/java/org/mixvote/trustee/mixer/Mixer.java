@@ -8,11 +8,13 @@ import java.util.concurrent.CompletableFuture;
 import org.mixvote.common.VerificationException;
 import org.mixvote.transport.Futures;
 import org.mixvote.transport.VertxFactory;
+import org.mixvote.transport.http.HttpListener;
 import org.mixvote.transport.http.Router;
 import org.mixvote.trustee.Trustee;
 import org.mixvote.trustee.TrusteeDecorator;
 import org.mixvote.trustee.TrusteeOptions;
 import org.mixvote.trustee.node.AdminExtension;
+import org.mixvote.trustee.node.MetricSet;
 import org.mixvote.trustee.node.NodeMonitor;
 import org.mixvote.trustee.node.ResourceStack;
 import org.mixvote.trustee.node.TrusteeNode;
@@ -27,6 +29,18 @@ public final class Mixer implements AutoCloseable {
   private final Trustee trustee;
   private final ResourceStack resources;
   private final CompletableFuture<Void> closing = new CompletableFuture<>();
+
+  private record ListenerMetrics(HttpListener listener) implements AdminExtension {
+    @Override
+    public void collectMetrics(MetricSet metrics) {
+      String help = "Connections that the node listener refused or evicted.";
+      listener
+          .getRefusalCounts()
+          .forEach(
+              (kind, count) ->
+                  metrics.addCounter("refused_node_connections", help, count, "kind", kind));
+    }
+  }
 
   private Mixer(Trustee trustee, ResourceStack resources) {
     this.trustee = trustee;
@@ -76,17 +90,20 @@ public final class Mixer implements AutoCloseable {
               configuration.key(),
               Clock.systemUTC());
       resources.addResource(monitor);
-      monitor.startMonitoring(trustee, configuration.dataDirectory(), AdminExtension.NONE);
+
       Router router = new Router();
       monitor.addReportRoute(router);
       relay.addRoutes(router, decorator.relay());
       CheckpointRoute.addRoute(router, configuration.manifest(), trustee);
-      TrusteeNode.startNodeListener(
-          vertx,
-          configuration.manifest(),
-          configuration.key(),
-          configuration.getNodeAddress(),
-          router);
+      HttpListener listener =
+          TrusteeNode.startNodeListener(
+              vertx,
+              configuration.manifest(),
+              configuration.key(),
+              configuration.getNodeAddress(),
+              router);
+      monitor.startMonitoring(
+          trustee, configuration.dataDirectory(), new ListenerMetrics(listener));
       board
           .getTermination()
           .exceptionally(

@@ -12,6 +12,7 @@ import org.mixvote.election.participant.KeyFile;
 import org.mixvote.tlog.key.VerifyingKey;
 import org.mixvote.transport.Futures;
 import org.mixvote.transport.NodeTls;
+import org.mixvote.transport.admission.DescriptorBudget;
 import org.mixvote.transport.http.HttpListener;
 import org.mixvote.transport.http.ListenerLimits;
 import org.mixvote.transport.http.Router;
@@ -38,7 +39,10 @@ public final class TrusteeNode {
             .configureServer(
                 new HttpServerOptions().setHost(address.host()).setPort(address.port()),
                 trusteeKeys);
-    return Futures.await(HttpListener.start(vertx, options, router, ListenerLimits.NODE));
+    DescriptorBudget budget = DescriptorBudget.ofProcess(trusteeKeys.size());
+    budget.requireSufficientLimit(/* isReplica= */ false);
+    ListenerLimits limits = ListenerLimits.NODE.withConnections(budget.getNodeLimits());
+    return Futures.await(HttpListener.start(vertx, options, router, limits));
   }
 
   /** Starts the trustee and its checkpoint comparison. */

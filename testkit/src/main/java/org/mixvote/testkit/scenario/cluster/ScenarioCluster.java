@@ -13,8 +13,10 @@ import java.util.Optional;
 import java.util.OptionalInt;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import org.jspecify.annotations.Nullable;
 import org.mixvote.election.participant.AddressBook;
+import org.mixvote.election.participant.KeyFile;
 import org.mixvote.election.participant.Role;
 import org.mixvote.election.participant.TrusteeId;
 import org.mixvote.rehearsal.ElectionDay;
@@ -34,6 +36,8 @@ import org.mixvote.transport.Futures;
 
 /** The processes, disks and network of a scenario, and the effect of each fault on them. */
 public final class ScenarioCluster implements FaultTarget, AutoCloseable {
+  private static final int LOW_DESCRIPTOR_LIMIT = 1536;
+
   private final ClusterDirectory directory;
   private final ClusterSizing sizing;
   private final Progress progress;
@@ -47,6 +51,8 @@ public final class ScenarioCluster implements FaultTarget, AutoCloseable {
   private final List<Fault> faults;
   private final Map<TrusteeId, MixerTwin> twins = new HashMap<>();
   private final Set<TrusteeId> pausedNodes = new HashSet<>();
+  private final Set<TrusteeId> descriptorLimitedNodes = ConcurrentHashMap.newKeySet();
+  private final Map<TrusteeId, ConnectionFlood> floods = new HashMap<>();
   private volatile @Nullable ClientActions clients;
 
   /** Writes the nodes' files and starts no process. The nodes will call {@code controlPort}. */
@@ -69,7 +75,12 @@ public final class ScenarioCluster implements FaultTarget, AutoCloseable {
         new NodeLauncher() {
           @Override
           public List<String> buildCommandPrefix(TrusteeId node, List<String> jvmOptions) {
-            return ScenarioNode.buildCommandPrefix(jvmOptions, directory, node, controlPort);
+            List<String> command =
+                ScenarioNode.buildCommandPrefix(jvmOptions, directory, node, controlPort);
+            if (descriptorLimitedNodes.contains(node)) {
+              command.addAll(0, List.of("prlimit", "--nofile=" + LOW_DESCRIPTOR_LIMIT));
+            }
+            return command;
           }
 
           @Override
@@ -123,6 +134,11 @@ public final class ScenarioCluster implements FaultTarget, AutoCloseable {
                 launcher.buildCommandPrefix(node, sizing.listJvmOptions(node)),
                 progress));
       }
+      case HOLD_CONNECTIONS -> startFlood(node);
+      case LIMIT_DESCRIPTORS -> {
+        descriptorLimitedNodes.add(node);
+        restartNode(node, DiskState.INTACT);
+      }
       case STALL, WITHHOLD, CHEAT -> {} // The node enacts these itself.
       case POSTPONE -> Objects.requireNonNull(clients).postponeClose(fault);
       case MARK_BALLOT -> Objects.requireNonNull(clients).castMarkedBallot(fault);
@@ -143,6 +159,8 @@ public final class ScenarioCluster implements FaultTarget, AutoCloseable {
       case PARTITION -> network.leaveGroup(node);
       case FILL_DISK -> limitFileSize(node, "unlimited");
       case RUN_TWICE -> stopTwin(node);
+      case HOLD_CONNECTIONS -> stopFlood(node);
+      case LIMIT_DESCRIPTORS -> descriptorLimitedNodes.remove(node);
       case RESTART, SNAPSHOT_DISK, STALL, WITHHOLD, CHEAT, FLOOD, POSTPONE, MARK_BALLOT -> {}
     }
   }
@@ -175,6 +193,9 @@ public final class ScenarioCluster implements FaultTarget, AutoCloseable {
       }
       // A stopped process would not act on SIGTERM.
       pausedNodes.forEach(node -> findProcess(node).ifPresent(Process::destroyForcibly));
+      for (TrusteeId node : List.copyOf(floods.keySet())) {
+        stopFlood(node);
+      }
     }
   }
 
@@ -241,6 +262,28 @@ public final class ScenarioCluster implements FaultTarget, AutoCloseable {
     disks.takeSnapshot(node);
     if (!pausedNodes.contains(node)) {
       sendSignal(node, "CONT");
+    }
+  }
+
+  private void startFlood(TrusteeId node) throws IOException {
+    stopFlood(node);
+    AddressBook addresses = deployment.getAddresses();
+    floods.put(
+        node,
+        node.isMixer()
+            ? ConnectionFlood.floodNodeListeners(
+                deployment.getElection().manifest(),
+                addresses,
+                KeyFile.read(directory.getKeyFile(node)))
+            : ConnectionFlood.floodPublicListener(
+                addresses.replicas().get(node.index()).publicListener().port(),
+                2 * LOW_DESCRIPTOR_LIMIT));
+  }
+
+  private void stopFlood(TrusteeId node) throws IOException {
+    ConnectionFlood flood = floods.remove(node);
+    if (flood != null) {
+      flood.close();
     }
   }
 

@@ -1,0 +1,151 @@
+package org.mixvote.transport.admission;
+
+import java.util.Comparator;
+import java.util.EnumMap;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.TreeMap;
+
+/**
+ * Decides which connections of one listening socket stay open. At a limit it evicts a connection of
+ * the heaviest client, so holding connections excludes nobody else. Thread-safe.
+ */
+public final class ConnectionTable {
+  /** Why a connection was refused or closed. */
+  enum Refusal {
+    DESCRIPTOR_LIMIT,
+    CONNECTION_LIMIT,
+    IDLE_EVICTION,
+    KEY_QUOTA,
+    HANDSHAKE_LIMIT,
+    HANDSHAKE_QUEUE,
+    HANDSHAKE_FAILURE
+  }
+
+  interface Connection {
+    /** Starts to close the socket, without blocking or calling the table. */
+    void abortConnection();
+  }
+
+  /**
+   * The connections in one state.
+   *
+   * @param evictionAllowance how many a network may hold before they are evicted like idle ones
+   */
+  private record State(FairShareTable<Connection> connections, int evictionAllowance) {
+    int computeEvictionPriority() {
+      return connections.countItemsOfHeaviestNetwork() - evictionAllowance;
+    }
+  }
+
+  private final ConnectionLimits limits;
+  private final FairShareTable<Connection> handshaking = new FairShareTable<>();
+  private final FairShareTable<Connection> idle = new FairShareTable<>();
+  private final FairShareTable<Connection> busy = new FairShareTable<>();
+  private final List<State> states =
+      List.of(new State(idle, 0), new State(handshaking, 8), new State(busy, 16));
+  private final Map<ClientId, ClientId> addressesByKey = new HashMap<>();
+  private final Map<Refusal, Long> refusalCounts = new EnumMap<>(Refusal.class);
+  private int descriptorCount;
+
+  public ConnectionTable(ConnectionLimits limits) {
+    this.limits = limits;
+  }
+
+  /** Returns the number of sockets, unfinished handshakes and closing ones included. */
+  public synchronized int getDescriptorCount() {
+    return descriptorCount;
+  }
+
+  /** Returns the number of refused and evicted connections by reason. */
+  public synchronized Map<String, Long> getRefusalCounts() {
+    Map<String, Long> counts = new TreeMap<>();
+    for (Refusal reason : Refusal.values()) {
+      counts.put(reason.name().toLowerCase(Locale.ROOT), refusalCounts.getOrDefault(reason, 0L));
+    }
+    return counts;
+  }
+
+  ConnectionLimits getLimits() {
+    return limits;
+  }
+
+  synchronized boolean tryAcquireDescriptor() {
+    if (descriptorCount >= limits.countDescriptors()) {
+      refusalCounts.merge(Refusal.DESCRIPTOR_LIMIT, 1L, Long::sum);
+      return false;
+    }
+    descriptorCount++;
+    return true;
+  }
+
+  synchronized void releaseDescriptor() {
+    descriptorCount--;
+  }
+
+  /**
+   * Returns the client that is charged for a handshake from {@code address}. On a node listener,
+   * all addresses but the one at which each key last authenticated count as one network, so no
+   * number of them displaces a known peer.
+   */
+  synchronized ClientId identifyHandshake(ClientId address) {
+    return addressesByKey.isEmpty() || addressesByKey.containsValue(address)
+        ? address
+        : address.nestInGroup("unknown");
+  }
+
+  synchronized void addConnection(Connection connection, ClientId client) {
+    if (handshaking.countItems() >= limits.maximumHandshakeCount()) {
+      evictConnection(handshaking.findHeaviestItem().orElseThrow(), Refusal.HANDSHAKE_LIMIT);
+    } else if (handshaking.countItems() + idle.countItems() + busy.countItems()
+        >= limits.maximumCount()) {
+      State state =
+          states.stream()
+              .filter(candidate -> candidate.connections().countItems() > 0)
+              .max(Comparator.comparingInt(State::computeEvictionPriority))
+              .orElseThrow();
+      evictConnection(
+          state.connections().findHeaviestItem().orElseThrow(),
+          state.connections().equals(idle) ? Refusal.IDLE_EVICTION : Refusal.CONNECTION_LIMIT);
+    }
+    handshaking.addItem(client, connection);
+  }
+
+  /** Makes room for one more connection of {@code key}, at the expense of that key alone. */
+  synchronized void admitKey(Connection connection, ClientId key, ClientId address) {
+    addressesByKey.put(key, address);
+    if (idle.countItems(key) + busy.countItems(key) >= limits.maximumCountPerKey()) {
+      evictConnection(
+          idle.findOldestItem(key).or(() -> busy.findOldestItem(key)).orElseThrow(),
+          Refusal.KEY_QUOTA);
+    }
+    updateConnection(connection, key, /* isBusy= */ false);
+  }
+
+  /** Records the state of an established connection, unless it has been removed. */
+  synchronized void updateConnection(Connection connection, ClientId client, boolean isBusy) {
+    if (removeConnection(connection)) {
+      (isBusy ? busy : idle).addItem(client, connection);
+    }
+  }
+
+  synchronized void evictConnection(Connection connection, Refusal reason) {
+    recordRefusal(connection, reason);
+    connection.abortConnection();
+  }
+
+  /** Removes a connection that is closing, and counts only the first reason. */
+  synchronized void recordRefusal(Connection connection, Refusal reason) {
+    if (removeConnection(connection)) {
+      refusalCounts.merge(reason, 1L, Long::sum);
+    }
+  }
+
+  synchronized boolean removeConnection(Connection connection) {
+    return busy.removeItem(connection)
+        || idle.removeItem(connection)
+        || handshaking.removeItem(connection);
+  }
+}

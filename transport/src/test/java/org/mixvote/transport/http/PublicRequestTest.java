@@ -1,0 +1,148 @@
+package org.mixvote.transport.http;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.mixvote.transport.http.TestListener.createNodeOptions;
+import static org.mixvote.transport.http.TestListener.requestHead;
+import static org.mixvote.transport.http.TestListener.sendRequest;
+
+import io.vertx.core.http.HttpClient;
+import io.vertx.core.http.HttpClientOptions;
+import io.vertx.core.http.HttpMethod;
+import io.vertx.core.http.HttpServerOptions;
+import io.vertx.core.http.HttpVersion;
+import java.io.IOException;
+import java.net.Socket;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import javax.net.ssl.SSLSocket;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.condition.EnabledOnOs;
+import org.junit.jupiter.api.condition.OS;
+
+@EnabledOnOs(value = OS.LINUX, disabledReason = "other systems have one loopback address")
+@Timeout(120)
+class PublicRequestTest {
+  @AutoClose private final TestListener server = new TestListener();
+
+  @Test
+  void addressesThatHoldAllPermitsLeaveAReserveForOthers() throws Exception {
+    server.router.addGet("/entries", new RequestLimit("entry", 2, 1), _ -> server.suspendRequest());
+    server.router.addGet(
+        "/other",
+        server.router.getLimits().getLast(),
+        _ -> CompletableFuture.completedFuture(Response.ofNoContent()));
+    server.startListener(new HttpServerOptions());
+    sendRequest(server.connectSocket("127.1.1.1"), "GET /entries");
+    sendRequest(server.connectSocket("127.1.2.1"), "GET /entries");
+    server.suspendedRequests.acquire(2);
+
+    assertThat(requestHead(server.connectSocket("127.1.1.2"), "GET /other"))
+        .startsWith("HTTP/1.1 503");
+    assertThat(requestHead(server.connectSocket("127.0.1.1"), "GET /other"))
+        .startsWith("HTTP/1.1 204");
+  }
+
+  @Test
+  void stalledReadersLoseTheirPermitsEvenWithTheReserveFull() throws Exception {
+    Response download = Response.ofBytes(new byte[8 << 20]);
+    RequestLimit limit = new RequestLimit("download", 3, 2);
+    server.router.addGet("/blob", limit, _ -> CompletableFuture.completedFuture(download));
+    server.startListener(new HttpServerOptions());
+    for (int network : List.of(1, 1, 2, 3, 4, 5)) {
+      requestHead(server.connectSocket("127.1." + network + ".1"), "GET /blob");
+    }
+
+    String head = "";
+    for (int attempt = 0; attempt < 100 && !head.startsWith("HTTP/1.1 200"); attempt++) {
+      Thread.sleep(100);
+      try (Socket auditor = server.connectSocket("127.0.1.1")) {
+        head = requestHead(auditor, "GET /blob");
+      }
+    }
+    assertThat(head).startsWith("HTTP/1.1 200");
+  }
+
+  @Test
+  void librariesNeverSeeTheClientAddress() throws Exception {
+    // Netty's log messages name the same address that it passes to the TLS engine.
+    server.router.addGet(
+        "/peer",
+        new RequestLimit("peer", 1),
+        request ->
+            CompletableFuture.completedFuture(
+                Response.ofNoContent()
+                    .withHeader(
+                        "peer",
+                        request.getTlsSession().orElseThrow().getPeerHost()
+                            + " "
+                            + request.getClientId())));
+    server.startListener(createNodeOptions());
+
+    assertThat(requestHead(server.startTls(server.connectSocket("127.9.8.7"), 0), "GET /peer"))
+        .contains("peer: 0.0.0.0 client\r\n");
+  }
+
+  @Test
+  void refusesTlsRenegotiation() throws Exception {
+    server.startListener(createNodeOptions().setEnabledSecureTransportProtocols(Set.of("TLSv1.2")));
+    SSLSocket socket = server.startTls(server.connectSocket("127.0.1.1"), 0);
+    assertThat(requestHead(socket, "GET /")).startsWith("HTTP/1.1 204");
+
+    assertThatThrownBy(
+            () -> {
+              socket.startHandshake();
+              requestHead(socket, "GET /");
+              requestHead(socket, "GET /");
+            })
+        .isInstanceOf(IOException.class);
+  }
+
+  @Test
+  void sendsStrictTransportSecurityOverTls() throws Exception {
+    server.router.allowCrossOriginRequests();
+    server.startListener(createNodeOptions());
+
+    assertThat(requestHead(server.startTls(server.connectSocket("127.0.1.1"), 0), "GET /"))
+        .contains("strict-transport-security: max-age=31536000");
+  }
+
+  @Test
+  void answersHeadWithoutABodyOverBothProtocols() {
+    server.router.addGet(
+        "/text",
+        new RequestLimit("text", 1),
+        _ -> CompletableFuture.completedFuture(Response.ofText("abc")));
+    server.startListener(new HttpServerOptions());
+
+    for (HttpVersion version : List.of(HttpVersion.HTTP_1_1, HttpVersion.HTTP_2)) {
+      HttpClient client =
+          server.vertx.createHttpClient(
+              new HttpClientOptions().setProtocolVersion(version).setHttp2ClearTextUpgrade(false));
+      String summary =
+          client
+              .request(HttpMethod.HEAD, server.listener.getPort(), "127.0.0.1", "/text")
+              .compose(
+                  request ->
+                      request
+                          .send()
+                          .compose(
+                              response ->
+                                  response
+                                      .body()
+                                      .map(
+                                          body ->
+                                              response.statusCode()
+                                                  + " "
+                                                  + response.getHeader("content-length")
+                                                  + " "
+                                                  + body.length())))
+              .eventually(client::close)
+              .await();
+      assertThat(summary).isEqualTo("200 3 0");
+    }
+  }
+}
