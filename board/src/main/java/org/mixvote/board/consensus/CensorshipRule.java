@@ -55,6 +55,7 @@ final class CensorshipRule {
         break;
       }
       if (pending.getOverdueMillis() <= proposalMillis
+          && pending.getFirstSendMillis() <= latestArrivalMillis
           && !payload.contains(pending.getEntry())
           && speculation.tryAppend(pending.getEntry()).isEmpty()) {
         return Optional.of(pending);

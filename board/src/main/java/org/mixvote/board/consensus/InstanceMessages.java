@@ -51,6 +51,7 @@ final class InstanceMessages {
           case Vote vote -> !lacksPreparedBlock(vote) && isAcceptableVote(peerIndex, vote);
           case PreparedRoundChange change ->
               isAcceptableVote(peerIndex, change.vote())
+                  && context.tryChargeSignatures(peerIndex, change.prepared().signatures().size())
                   && context.isValidCertificate(VotePhase.PREPARE, change.prepared());
         };
     if (isAcceptable) {
@@ -131,6 +132,7 @@ final class InstanceMessages {
     return vote.getSignerIndex() == peerIndex
         && !exceedsQuorum
         && table.isNewer(vote)
+        && context.tryChargeSignatures(peerIndex, 1)
         && context.isValidVote(vote);
   }
 
@@ -138,6 +140,8 @@ final class InstanceMessages {
     Proposal previous = proposalsByLeader.get(peerIndex);
     return peerIndex == ledger.getLeaderIndex(proposal.round())
         && (previous == null || previous.round() < proposal.round())
+        && context.tryChargeSignatures(
+            peerIndex, proposal.roundChanges().size() + proposal.prepareSignatures().size())
         && isJustified(proposal);
   }
 

@@ -72,7 +72,7 @@ public final class ReplicaCore {
     submissions = new Submissions(context, stateMachine, ledger, mempool);
     forwardSender = new ForwardSender(context, mempool);
     Preverifier preverifier = new Preverifier(context.getAuthenticator(), stateMachine);
-    forwardReceiver = new ForwardReceiver(context, mempool, preverifier);
+    forwardReceiver = new ForwardReceiver(context, mempool, preverifier, peers);
     previewVerifier = new PreviewVerifier(context, preverifier);
     consensus = new Consensus(context, stateMachine, ledger, mempool, forwardReceiver, peers);
     certifier = new CheckpointCertifier(context, ledger);

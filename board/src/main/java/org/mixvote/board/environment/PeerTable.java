@@ -89,6 +89,10 @@ public final class PeerTable {
     return Optional.ofNullable(peers.get(peerIndex).newestVote);
   }
 
+  public void recordInvalidEntry(int peerIndex) {
+    peers.get(peerIndex).invalidEntryCount++;
+  }
+
   public long getInvalidEntryCount(int peerIndex) {
     return peers.get(peerIndex).invalidEntryCount;
   }

@@ -16,10 +16,16 @@ public final class ReplicaContext {
   /** A monotonic time so far in the past that every interval since it has elapsed. */
   public static final long DISTANT_PAST_MILLIS = Long.MIN_VALUE / 2;
 
+  /** Four times what an honest peer sends for each block. */
+  private static final int SIGNATURE_COUNT_PER_BLOCK = 12;
+
+  private static final int MINIMUM_SIGNATURE_COUNT_PER_SECOND = 480;
+
   private final ReplicaSettings settings;
   private final ReplicaHost host;
   private final Authenticator authenticator;
   private final BoardStore store;
+  private final List<TokenBucket> signatureBudgets;
   private final MovingMedian fsyncMillis = new MovingMedian();
   private long nextDeadlineMillis = Long.MAX_VALUE;
 
@@ -29,6 +35,11 @@ public final class ReplicaContext {
     this.host = host;
     this.authenticator = authenticator;
     this.store = store;
+    long signatureRate =
+        Math.max(
+            MINIMUM_SIGNATURE_COUNT_PER_SECOND,
+            SIGNATURE_COUNT_PER_BLOCK * 1000L / settings.limits().blockIntervalMillis());
+    this.signatureBudgets = createPerReplica(() -> new TokenBucket(signatureRate));
   }
 
   public LogIdentity getIdentity() {
@@ -112,6 +123,15 @@ public final class ReplicaContext {
   public Vote signVote(VoteStatement statement) {
     return new Vote(
         statement, authenticator.signMessage(statement.toSignedBytes(getIdentity().logId())));
+  }
+
+  /** Charges a peer for {@code count} signature checks. If that fails, its message is dropped. */
+  public boolean tryChargeSignatures(int peerIndex, int count) {
+    return signatureBudgets.get(peerIndex).tryAcquire(count, getNowMillis());
+  }
+
+  public void refundSignatures(int peerIndex, int count) {
+    signatureBudgets.get(peerIndex).release(count);
   }
 
   public boolean isValidVote(Vote vote) {

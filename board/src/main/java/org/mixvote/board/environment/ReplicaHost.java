@@ -10,8 +10,11 @@ import org.mixvote.tlog.checkpoint.CertifiedCheckpoint;
 
 /** The clocks, network and threads of the deterministic core. No method may call back into it. */
 public interface ReplicaHost {
-  /** The most concurrent background tasks: forwards, previews, a proposal and fetched blocks. */
-  int BACKGROUND_TASK_COUNT = 4;
+  /**
+   * The most concurrent background tasks: two for forwards, previews, a proposal and fetched
+   * blocks.
+   */
+  int BACKGROUND_TASK_COUNT = 5;
 
   /** Returns epoch milliseconds, which only ticks depend on. */
   long getWallTimeMillis();

@@ -131,6 +131,7 @@ public final class CheckpointCertifier {
   private void addPeerSignature(Candidate candidate, ReplicaSignature signature) {
     if (candidate.checkpoint.size() > getCertifiedSize()
         && !candidate.signatures.containsKey(signature.replicaIndex())
+        && context.tryChargeSignatures(signature.replicaIndex(), 1)
         && context.getAuthenticator().isValidSignature(candidate.signedBytes, signature)) {
       addValidSignature(candidate, signature);
     }

@@ -1,7 +1,10 @@
 package org.mixvote.board.mempool;
 
+import java.util.Arrays;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.mixvote.board.environment.ReplicaContext;
+import org.mixvote.board.message.EntryBatch;
 import org.mixvote.board.message.Forward;
 import org.mixvote.board.message.Preview;
 import org.mixvote.board.state.Entry;
@@ -22,11 +25,15 @@ public final class ForwardSender {
   private static final int BATCH_ENTRY_COUNT = 1024;
   private static final int RETRANSMISSION_ENTRY_COUNT = 128;
 
+  /** The cost of one peer's entries that this replica passes on in a height. */
+  private static final int RELAY_COST_PER_HEIGHT = 256;
+
   private final ReplicaContext context;
   private final Mempool mempool;
+  private final UnsentEntries unsentEntries;
+  private final int[] creditsBySource;
   private long height = -1;
   private int leaderIndex;
-  private int leaderCredit;
   private int broadcastCredit;
   private long nextSendMillis;
   private long nextRetransmissionMillis;
@@ -34,6 +41,8 @@ public final class ForwardSender {
   public ForwardSender(ReplicaContext context, Mempool mempool) {
     this.context = context;
     this.mempool = mempool;
+    this.unsentEntries = mempool.getUnsentEntries();
+    this.creditsBySource = new int[context.getReplicaCount()];
   }
 
   /** A peer that missed the oldest entries would take a block full of them for censorship. */
@@ -47,8 +56,9 @@ public final class ForwardSender {
   public void runStep(long currentHeight, int currentLeaderIndex) {
     if (height != currentHeight || leaderIndex != currentLeaderIndex) {
       height = currentHeight;
-      leaderCredit = context.getLimits().blockEntryCount();
-      broadcastCredit = leaderCredit;
+      broadcastCredit = context.getLimits().blockEntryCount();
+      Arrays.fill(creditsBySource, RELAY_COST_PER_HEIGHT);
+      creditsBySource[context.getReplicaIndex()] = broadcastCredit;
     }
     if (leaderIndex != currentLeaderIndex) {
       leaderIndex = currentLeaderIndex;
@@ -63,22 +73,22 @@ public final class ForwardSender {
    */
   public void sendPreview() {
     int blockEntryCount = context.getLimits().blockEntryCount();
-    int sentCount = mempool.getEntryCount() - mempool.getUnsentCount();
+    int sentCount = mempool.getEntryCount() - unsentEntries.getEntryCount();
     if (leaderIndex == context.getReplicaIndex()
-        && mempool.getUnsentCount() > blockEntryCount / PREVIEW_COUNT_PER_BLOCK
+        && unsentEntries.getEntryCount() > blockEntryCount / PREVIEW_COUNT_PER_BLOCK
         && sentCount < 2 * blockEntryCount) {
       context
           .getHost()
           .broadcastMessage(
-              new Preview(mempool.takeLeaderBatch(Math.min(blockEntryCount, BATCH_ENTRY_COUNT))));
+              new Preview(
+                  unsentEntries.takeOldestEntries(Math.min(blockEntryCount, BATCH_ENTRY_COUNT))));
     }
   }
 
   private void sendBatches() {
     boolean hasLeaderBatch =
-        leaderCredit > 0
-            && leaderIndex != context.getReplicaIndex()
-            && mempool.getUnsentCount() > 0;
+        leaderIndex != context.getReplicaIndex()
+            && IntStream.range(0, context.getReplicaCount()).anyMatch(this::canForward);
     long broadcastMillis = broadcastCredit > 0 ? mempool.getNextBroadcastMillis() : Long.MAX_VALUE;
     if (!context.pollDeadline(
         hasLeaderBatch ? nextSendMillis : Math.max(nextSendMillis, broadcastMillis))) {
@@ -89,15 +99,31 @@ public final class ForwardSender {
             + Math.max(
                 1, context.getLimits().blockIntervalMillis() / SEND_COUNT_PER_BLOCK_INTERVAL);
     if (hasLeaderBatch) {
-      List<Entry> batch = mempool.takeLeaderBatch(Math.min(leaderCredit, BATCH_ENTRY_COUNT));
-      leaderCredit -= batch.size();
-      context.getHost().sendMessage(leaderIndex, new Forward(false, batch));
+      context.getHost().sendMessage(leaderIndex, new Forward(false, takeLeaderBatch()));
     }
     if (broadcastMillis <= context.getNowMillis()) {
       List<Entry> batch = mempool.takeBroadcastBatch(Math.min(broadcastCredit, BATCH_ENTRY_COUNT));
       broadcastCredit -= batch.size();
       context.getHost().broadcastMessage(new Forward(true, batch));
     }
+  }
+
+  /** Local entries come first. */
+  private List<Entry> takeLeaderBatch() {
+    EntryBatch batch = new EntryBatch(BATCH_ENTRY_COUNT);
+    for (int offset = 0; offset < context.getReplicaCount(); offset++) {
+      int sourceIndex = (context.getReplicaIndex() + offset) % context.getReplicaCount();
+      while (batch.hasCapacity() && canForward(sourceIndex)) {
+        Entry entry = unsentEntries.takeEntry(sourceIndex);
+        creditsBySource[sourceIndex] -= offset == 0 ? 1 : Preverifier.estimateCost(entry);
+        batch.add(entry);
+      }
+    }
+    return batch.toList();
+  }
+
+  private boolean canForward(int sourceIndex) {
+    return creditsBySource[sourceIndex] > 0 && unsentEntries.hasEntries(sourceIndex);
   }
 
   private void retransmitOldestEntries() {

@@ -5,6 +5,7 @@ import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Objects;
 import java.util.OptionalInt;
 import java.util.SequencedCollection;
 import java.util.SequencedMap;
@@ -23,12 +24,14 @@ public final class Mempool {
   private final ReplicaContext context;
   private final List<Quota> quotas;
   private final SequencedMap<Hash, PendingEntry> entries = new LinkedHashMap<>();
-  private final SequencedSet<PendingEntry> leaderQueue = new LinkedHashSet<>();
+  private final UnsentEntries unsentEntries;
   private final SequencedSet<PendingEntry> broadcastQueue = new LinkedHashSet<>();
   private final BitSet nonceSigners = new BitSet();
+  private long addedCount;
 
   public Mempool(ReplicaContext context) {
     this.context = context;
+    this.unsentEntries = new UnsentEntries(context);
     this.quotas = context.createPerReplica(() -> new Quota(context.getLimits()));
   }
 
@@ -70,9 +73,13 @@ public final class Mempool {
     boolean isLocal = sourceIndex == context.getReplicaIndex();
     PendingEntry pending =
         new PendingEntry(
-            entry, sourceIndex, nowMillis, isLocal ? Long.MAX_VALUE : nowMillis + remainingMillis);
+            entry,
+            sourceIndex,
+            addedCount++,
+            nowMillis,
+            isLocal ? Long.MAX_VALUE : nowMillis + remainingMillis);
     entries.put(entry.getLeafHash(), pending);
-    leaderQueue.add(pending);
+    unsentEntries.addEntry(pending);
     if (isLocal) {
 
       broadcastQueue.add(pending);
@@ -84,7 +91,7 @@ public final class Mempool {
     PendingEntry pending = entries.remove(entry.getLeafHash());
     if (pending != null) {
       quotas.get(pending.sourceIndex).release(entry);
-      leaderQueue.remove(pending);
+      unsentEntries.removeEntry(pending);
       broadcastQueue.remove(pending);
       Preverifier.findNonceSigner(entry).ifPresent(nonceSigners::clear);
     }
@@ -92,8 +99,7 @@ public final class Mempool {
 
   /** Marks all entries as not yet sent to the leader. */
   void resetLeaderQueue() {
-    leaderQueue.clear();
-    leaderQueue.addAll(entries.values());
+    unsentEntries.replaceEntries(entries.values());
   }
 
   /** Marks all local entries as not yet broadcast. */
@@ -109,22 +115,20 @@ public final class Mempool {
    * preview.
    */
   public void markProposed(PendingEntry pending) {
-    leaderQueue.remove(pending);
+    unsentEntries.removeEntry(pending);
   }
 
-  /**
-   * Returns the number of entries not yet sent to the leader or, on the leader, to its followers.
-   */
-  int getUnsentCount() {
-    return leaderQueue.size();
+  UnsentEntries getUnsentEntries() {
+    return unsentEntries;
   }
 
-  List<Entry> takeLeaderBatch(int maximumCount) {
-    EntryBatch batch = new EntryBatch(maximumCount);
-    while (batch.hasCapacity() && !leaderQueue.isEmpty()) {
-      batch.add(leaderQueue.removeFirst().getEntry());
+  /** Forwards a peer's pending entry as a local one, since a client has submitted it here too. */
+  void adoptEntry(Entry entry) {
+    PendingEntry pending = Objects.requireNonNull(entries.get(entry.getLeafHash()));
+    if (pending.queueIndex != context.getReplicaIndex() && unsentEntries.removeEntry(pending)) {
+      pending.queueIndex = context.getReplicaIndex();
+      unsentEntries.addEntry(pending);
     }
-    return batch.toList();
   }
 
   long getNextBroadcastMillis() {

@@ -1,18 +1,23 @@
 package org.mixvote.board.mempool;
 
 import java.util.ArrayList;
-import java.util.HashSet;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.OptionalInt;
-import java.util.Set;
 import org.mixvote.board.environment.Authenticator;
 import org.mixvote.board.state.Entry;
+import org.mixvote.board.state.Rejection;
 import org.mixvote.board.state.StateMachine;
 import org.mixvote.common.MalformedDataException;
 import org.mixvote.tlog.entry.RejoinNonce;
 
 /** Runs the order-independent checks on entries from peers. Thread-safe. */
 public final class Preverifier {
+  private static final int BYTE_COUNT_PER_COST_UNIT = 512;
+  private static final Rejection INVALID_BOARD_ENTRY =
+      new Rejection("entry.reserved_type", "the entry is not a signed rejoin nonce", true);
+
   private final Authenticator authenticator;
   private final StateMachine stateMachine;
 
@@ -28,24 +33,28 @@ public final class Preverifier {
         : OptionalInt.empty();
   }
 
+  /** Returns the cost of checking {@code entry}, which grows with its size. A ballot costs 1. */
+  static int estimateCost(Entry entry) {
+    return Math.ceilDiv(entry.getByteCount(), BYTE_COUNT_PER_COST_UNIT);
+  }
+
   /** Returns the entries that fail. Of the board's own types, only a signed nonce passes. */
-  public Set<Entry> findInvalidEntries(List<Entry> entries) {
-    Set<Entry> invalidEntries = new HashSet<>();
+  public Map<Entry, Rejection> findInvalidEntries(List<Entry> entries) {
+    Map<Entry, Rejection> rejections = new HashMap<>();
     List<Entry> applicationEntries = new ArrayList<>();
     for (Entry entry : entries) {
       if (!entry.isBoardEntry()) {
         applicationEntries.add(entry);
       } else if (!isSignedNonce(entry)) {
-        invalidEntries.add(entry);
+        rejections.put(entry, INVALID_BOARD_ENTRY);
       }
     }
     if (!applicationEntries.isEmpty()) {
       stateMachine
           .preverify(applicationEntries)
-          .keySet()
-          .forEach(index -> invalidEntries.add(applicationEntries.get(index)));
+          .forEach((index, rejection) -> rejections.put(applicationEntries.get(index), rejection));
     }
-    return invalidEntries;
+    return rejections;
   }
 
   private boolean isSignedNonce(Entry entry) {

@@ -49,6 +49,7 @@ public final class Submissions {
     }
     pendingHashes.add(entry.getLeafHash());
     if (mempool.contains(entry)) {
+      mempool.adoptEntry(entry);
       return;
     }
     Optional<Rejection> rejection =

@@ -1,6 +1,8 @@
 package org.mixvote.board.network;
 
 import io.vertx.core.Vertx;
+import io.vertx.core.buffer.Buffer;
+import io.vertx.core.net.JdkSSLEngineOptions;
 import io.vertx.core.net.NetClient;
 import io.vertx.core.net.NetClientOptions;
 import io.vertx.core.net.NetServerOptions;
@@ -15,7 +17,9 @@ import java.util.OptionalInt;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
 import java.util.function.IntFunction;
+import java.util.stream.Stream;
 import org.mixvote.board.environment.ReplicaSettings;
+import org.mixvote.board.environment.TokenBucket;
 import org.mixvote.board.message.Message;
 import org.mixvote.common.MalformedDataException;
 import org.mixvote.tlog.key.SigningKey;
@@ -43,17 +47,28 @@ public final class PeerLinks implements AutoCloseable {
   /** A refused connection costs no handshake, and a restarted peer waits for the next attempt. */
   private static final long REFUSED_REDIAL_DELAY_MILLIS = 100;
 
+  private static final long THROTTLE_DELAY_MILLIS = 20;
+
+  /** A connection makes the core repeat its forwarding, so a peer can open only eight a second. */
+  private static final int CONNECTION_COST = LinkReader.BUDGET_BYTE_COUNT_PER_SECOND / 8;
+
+  private final long startNanos = System.nanoTime();
   private final Vertx vertx = VertxFactory.createVertx(1);
   private final ReplicaSettings settings;
   private final PeerListener listener;
   private final Map<Integer, Link> linksByPeer = new ConcurrentHashMap<>();
   private final Map<Integer, List<String>> recentAddresses = new ConcurrentHashMap<>();
+  private final List<TokenBucket> budgets;
   private volatile boolean isClosed;
   private final ConnectionTable connections;
 
   public PeerLinks(ReplicaSettings settings, PeerListener listener) {
     this.settings = settings;
     this.listener = listener;
+    this.budgets =
+        Stream.generate(() -> new TokenBucket(LinkReader.BUDGET_BYTE_COUNT_PER_SECOND))
+            .limit(settings.identity().getReplicaCount())
+            .toList();
     connections =
         new ConnectionTable(
             DescriptorBudget.ofProcess(settings.identity().getReplicaCount()).getConsensusLimits());
@@ -73,6 +88,8 @@ public final class PeerLinks implements AutoCloseable {
     NetServerOptions serverOptions =
         tls.configureServer(new NetServerOptions(), settings.identity().replicaKeys());
     setIdleTimeout(serverOptions);
+    // Anyone can start a handshake, so its signatures must not occupy the event loop.
+    serverOptions.setSslEngineOptions(new JdkSSLEngineOptions().setUseWorkerThread(true));
     VertxInternals.setServerChannelFactory(
         vertx.getOrCreateContext(),
         () ->
@@ -140,7 +157,9 @@ public final class PeerLinks implements AutoCloseable {
         NodeTls.findPeerKey(socket.sslSession())
             .map(settings.identity()::findReplicaIndex)
             .orElseGet(OptionalInt::empty);
-    if (peerIndex.isPresent() && peerIndex.getAsInt() > settings.replicaIndex()) {
+    if (peerIndex.isPresent()
+        && peerIndex.getAsInt() > settings.replicaIndex()
+        && budgets.get(peerIndex.getAsInt()).tryAcquire(CONNECTION_COST, getNowMillis())) {
       attachSocket(peerIndex.getAsInt(), socket, () -> {});
     } else {
       socket.close();
@@ -153,10 +172,10 @@ public final class PeerLinks implements AutoCloseable {
         List.of(String.valueOf(socket.remoteAddress())),
         (earlier, newest) -> List.of(earlier.getLast(), newest.getLast()));
     Link link = new Link(socket);
-    LinkCodec codec = new LinkCodec();
-    FrameDecoder decoder =
-        new FrameDecoder(
-            bytes -> listener.onMessage(peerIndex, codec.decodeMessage(bytes), bytes.length));
+    LinkReader reader =
+        new LinkReader(
+            budgets.get(peerIndex),
+            (message, byteCount) -> listener.onMessage(peerIndex, message, byteCount));
     socket.exceptionHandler(
         failure -> {
           LOGGER.debug("The link to replica {} failed", peerIndex, failure);
@@ -174,15 +193,59 @@ public final class PeerLinks implements AutoCloseable {
       replacedLink.abortConnection();
     }
     listener.onConnected(peerIndex);
-    socket.handler(
-        bytes -> {
-          try {
-            decoder.acceptBytes(bytes);
-          } catch (MalformedDataException exception) {
-            LOGGER.warn("Closing the link to replica {}: {}", peerIndex, exception.getMessage());
-            link.abortConnection();
-          }
-        });
+    socket.handler(new Receiver(peerIndex, socket, link, reader)::receiveBytes);
+  }
+
+  private long getNowMillis() {
+    return TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - startNanos);
+  }
+
+  /** Pauses a socket while its peer is over budget, so that TCP slows the sender. */
+  private final class Receiver {
+    private final int peerIndex;
+    private final NetSocket socket;
+    private final Link link;
+    private final LinkReader reader;
+    private boolean isPaused;
+    private boolean hasWarned;
+
+    Receiver(int peerIndex, NetSocket socket, Link link, LinkReader reader) {
+      this.peerIndex = peerIndex;
+      this.socket = socket;
+      this.link = link;
+      this.reader = reader;
+    }
+
+    void receiveBytes(Buffer bytes) {
+      try {
+        if (!reader.tryDecodeAll(bytes, getNowMillis())) {
+          pauseSocket();
+        } else if (isPaused) {
+          isPaused = false;
+          socket.resume();
+        }
+      } catch (MalformedDataException exception) {
+        LOGGER.warn("Closing the link to replica {}: {}", peerIndex, exception.getMessage());
+        link.abortConnection();
+        socket.resume();
+      }
+    }
+
+    private void pauseSocket() {
+      if (!hasWarned) {
+        hasWarned = true;
+        LOGGER.warn("Replica {} sends more than its quota, so its link is throttled", peerIndex);
+      }
+      isPaused = true;
+      socket.pause();
+      vertx.setTimer(
+          THROTTLE_DELAY_MILLIS,
+          _ -> {
+            if (link.equals(linksByPeer.get(peerIndex))) {
+              receiveBytes(Buffer.buffer());
+            }
+          });
+    }
   }
 
   private final class Dialer {

@@ -8,6 +8,6 @@ public interface PeerListener {
 
   void onDisconnected(int peerIndex);
 
-  /** Receives a message whose encoding had {@code byteCount} bytes. */
-  void onMessage(int peerIndex, Message message, int byteCount);
+  /** Receives a message that retains about {@code byteCount} bytes of memory. */
+  void onMessage(int peerIndex, Message message, long byteCount);
 }

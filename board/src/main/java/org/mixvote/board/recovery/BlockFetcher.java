@@ -87,10 +87,13 @@ public final class BlockFetcher {
     List<CertifiedBlock> blocks = new ArrayList<>();
     for (CertifiedBlock decided : response.blocks()) {
       if (decided.block().getHeight() == ledger.getHeight() + blocks.size()) {
-        if (!context.isValidCertificate(VotePhase.COMMIT, decided)) {
+        int signatureCount = decided.signatures().size();
+        if (!context.tryChargeSignatures(peerIndex, signatureCount)
+            || !context.isValidCertificate(VotePhase.COMMIT, decided)) {
           break;
         }
         blocks.add(decided);
+        context.refundSignatures(peerIndex, signatureCount);
       }
     }
     if (!blocks.isEmpty()) {

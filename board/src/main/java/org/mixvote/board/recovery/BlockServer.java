@@ -15,9 +15,6 @@ import org.mixvote.board.message.EntryBatch;
 public final class BlockServer {
   private static final long RESPONSE_INTERVAL_MILLIS = 100;
 
-  /** A response ends with the block that reaches this count. */
-  private static final int RESPONSE_ENTRY_COUNT = 4096;
-
   private final ReplicaContext context;
   private final Ledger ledger;
   private final Map<Integer, BlockRequest> requestsByPeer = new TreeMap<>();
@@ -48,7 +45,7 @@ public final class BlockServer {
 
   private List<CertifiedBlock> readBlocks(long firstHeight) {
     List<CertifiedBlock> blocks = new ArrayList<>();
-    EntryBatch batch = new EntryBatch(RESPONSE_ENTRY_COUNT);
+    EntryBatch batch = new EntryBatch(BlockResponse.TARGET_ENTRY_COUNT);
     long blockCount = Math.min(ledger.getHeight() - firstHeight, BlockResponse.MAXIMUM_BLOCK_COUNT);
     while (blocks.size() < blockCount && batch.hasCapacity()) {
       CertifiedBlock decided = context.getStore().readBlock(firstHeight + blocks.size());

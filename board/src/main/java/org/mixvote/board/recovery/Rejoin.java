@@ -95,6 +95,7 @@ public final class Rejoin {
   public void onReply(int peerIndex, JoinReply reply) {
     if (!reply.nonce().equals(request.nonce())
         || repliedPeers.get(peerIndex)
+        || !context.tryChargeSignatures(peerIndex, context.getReplicaCount() + 1)
         || !isAuthentic(reply)) {
       return;
     }

@@ -9,12 +9,7 @@ import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.mixvote.board.core.ReplicaCore;
-import org.mixvote.board.message.BlockResponse;
-import org.mixvote.board.message.Forward;
 import org.mixvote.board.message.Message;
-import org.mixvote.board.message.PreparedRoundChange;
-import org.mixvote.board.message.Preview;
-import org.mixvote.board.message.Proposal;
 import org.mixvote.board.network.PeerListener;
 import org.mixvote.board.state.Entry;
 
@@ -79,12 +74,8 @@ final class Inbox implements PeerListener {
 
   /** Drops {@code message} if the peer's queue is full; the protocol tolerates loss. */
   @Override
-  public void onMessage(int peerIndex, Message message, int byteCount) {
-    peerQueues
-        .get(peerIndex)
-        .tryAdd(
-            core -> core.onMessage(peerIndex, message),
-            byteCount + countEntries(message) * OVERHEAD_BYTE_COUNT);
+  public void onMessage(int peerIndex, Message message, long byteCount) {
+    peerQueues.get(peerIndex).tryAdd(core -> core.onMessage(peerIndex, message), byteCount);
   }
 
   /** Returns false if the queue is full. */
@@ -112,20 +103,5 @@ final class Inbox implements PeerListener {
     }
     peerQueues.forEach(queue -> queue.deliverInputs(core, PEER_INPUT_COUNT_PER_STEP));
     submissions.deliverInputs(core, SUBMISSION_COUNT_PER_STEP);
-  }
-
-  /** A decoded entry takes far more memory than its encoding if it is small. */
-  private static long countEntries(Message message) {
-    return switch (message) {
-      case Forward forward -> forward.entries().size();
-      case Preview preview -> preview.entries().size();
-      case Proposal proposal -> proposal.block().getEntries().size();
-      case PreparedRoundChange change -> change.prepared().block().getEntries().size();
-      case BlockResponse response ->
-          response.blocks().stream()
-              .mapToLong(decided -> decided.block().getEntries().size())
-              .sum();
-      default -> 0;
-    };
   }
 }

@@ -25,6 +25,8 @@ import org.mixvote.board.message.Block;
 import org.mixvote.board.message.Forward;
 import org.mixvote.board.message.Heartbeat;
 import org.mixvote.board.message.Proposal;
+import org.mixvote.board.message.Vote;
+import org.mixvote.board.message.VoteStatement;
 import org.mixvote.board.state.Entry;
 import org.mixvote.board.state.Speculation;
 import org.mixvote.board.storage.RocksBoardStore;
@@ -34,12 +36,14 @@ import org.mixvote.board.testing.ReplicaKeys;
 import org.mixvote.board.testing.WriteOnceStateMachine;
 import org.mixvote.common.Hash;
 import org.mixvote.tlog.LogIdentity;
+import org.mixvote.tlog.ReplicaSignature;
 import org.mixvote.tlog.entry.Tick;
 
 /** Tests the pacing of a slow leader, and what a slow follower may hold against its leader. */
 class CongestionTest {
   private static final Entry ENTRY = WriteOnceStateMachine.createEntry("key", "value");
 
+  private final ReplicaKeys keys = new ReplicaKeys(4, "log");
   private final ManualHost host = new ManualHost();
   private final WriteOnceStateMachine stateMachine = new WriteOnceStateMachine();
   @AutoClose private final RocksBoardStore store;
@@ -51,7 +55,6 @@ class CongestionTest {
   private final BlockPacer pacer;
 
   CongestionTest(@TempDir Path directory) throws IOException {
-    ReplicaKeys keys = new ReplicaKeys(4, "log");
     LogIdentity identity = keys.getIdentity();
     store = RocksBoardStore.open(directory, new StoreOwner(identity.logId(), 0));
     context = keys.createContext(0, host, store);
@@ -61,7 +64,7 @@ class CongestionTest {
         new Submissions(context, stateMachine, Ledger.load(context, stateMachine), mempool);
     receiver =
         new ForwardReceiver(
-            context, mempool, new Preverifier(context.getAuthenticator(), stateMachine));
+            context, mempool, new Preverifier(context.getAuthenticator(), stateMachine), peers);
     pacer = new BlockPacer(context, mempool, receiver, new RoundTimer(context, mempool));
   }
 
@@ -123,6 +126,39 @@ class CongestionTest {
     assertThat(measurePauseAfterHeight(400, 2)).isZero();
     assertThat(measurePauseAfterHeight(400, 100)).isEqualTo(500 / 3);
     assertThat(measurePauseAfterHeight(70, 100)).isZero();
+  }
+
+  @Test
+  void forgedVotesExhaustOnlyTheirSendersSignatureBudget() {
+    InstanceMessages messages = new InstanceMessages(context, Ledger.load(context, stateMachine));
+    VoteStatement statement = VoteStatement.ofRoundChange(0, 1, Optional.empty());
+    Vote forged =
+        new Vote(
+            statement,
+            new ReplicaSignature(1, context.signVote(statement).signature().signature()));
+    for (int count = 0; count < 480; count++) {
+      messages.addPeerMessage(1, forged);
+    }
+
+    messages.addPeerMessage(1, keys.createContext(1, host, store).signVote(statement));
+    assertThat(messages.getRoundReachedBy(1)).isZero();
+    messages.addPeerMessage(2, keys.createContext(2, host, store).signVote(statement));
+    assertThat(messages.getRoundReachedBy(1)).isOne();
+    host.advanceClock(3);
+    messages.addPeerMessage(1, keys.createContext(1, host, store).signVote(statement));
+    assertThat(messages.getRoundReachedBy(2)).isOne();
+  }
+
+  @Test
+  void peersEntryIsNotOverdueBeforeItWasPassedOnToTheLeader() {
+    receiver.onForward(1, new Forward(true, List.of(ENTRY)));
+    receiver.runStep();
+    host.runNextTask();
+    host.advanceClock(9000);
+    new ForwardSender(context, mempool).runStep(0, 2);
+
+    assertThat(isEmptyBlockCensorship(10_999)).isFalse();
+    assertThat(isEmptyBlockCensorship(11_000)).isTrue();
   }
 
   private void broadcastAgedEntry() {

@@ -11,6 +11,7 @@ import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.ServerSocket;
+import java.time.Duration;
 import java.util.Collections;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
@@ -50,6 +51,7 @@ class PeerLinksTest implements PeerListener {
       new PeerLinks(
           new ReplicaSettings(KEYS.getIdentity(), 0, TIMEOUTS, BoardLimits.forTimeouts(TIMEOUTS)),
           this);
+  private final Semaphore messages = new Semaphore(0);
   private final Semaphore connections = new Semaphore(0);
   private final CompletableFuture<Void> eventLoopRelease = new CompletableFuture<>();
   private InetSocketAddress address;
@@ -64,7 +66,9 @@ class PeerLinksTest implements PeerListener {
   public void onDisconnected(int peerIndex) {}
 
   @Override
-  public void onMessage(int peerIndex, Message message, int byteCount) {}
+  public void onMessage(int peerIndex, Message message, long byteCount) {
+    messages.release();
+  }
 
   @BeforeEach
   void startLinks() throws IOException {
@@ -122,6 +126,23 @@ class PeerLinksTest implements PeerListener {
     connectPeer();
 
     assertThat(closures.tryAcquire(TIMEOUT_SECONDS, TimeUnit.SECONDS)).isTrue();
+  }
+
+  @Test
+  void throttlesAFloodOfTinyEntriesWithoutLosingAFrame() throws InterruptedException {
+    eventLoopRelease.complete(null);
+    NetSocket socket = connectPeer();
+    Message flood = new Forward(false, Collections.nCopies(8192, Entry.of(new byte[] {100})));
+    Buffer frame = FrameDecoder.encodeFrame(new LinkCodec().encodeMessage(flood));
+    long startNanos = System.nanoTime();
+
+    for (int count = 0; count < 32; count++) {
+      socket.write(frame);
+    }
+
+    assertThat(messages.tryAcquire(32, TIMEOUT_SECONDS, TimeUnit.SECONDS)).isTrue();
+    assertThat(Duration.ofNanos(System.nanoTime() - startNanos))
+        .isGreaterThan(Duration.ofSeconds(1));
   }
 
   private NetSocket connectPeer() throws InterruptedException {

@@ -1,7 +1,11 @@
 package org.mixvote.board.testing;
 
 import java.util.ArrayDeque;
-import java.util.Queue;
+import java.util.ArrayList;
+import java.util.Deque;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.mixvote.board.environment.Refusal;
@@ -12,15 +16,23 @@ import org.mixvote.board.state.SubmissionResult;
 import org.mixvote.common.Hash;
 import org.mixvote.tlog.checkpoint.CertifiedCheckpoint;
 
-/**
- * A host whose clock and background tasks advance only when the test says so. It drops messages.
- */
+/** A host whose clock and background tasks advance only when the test says so. */
 public final class ManualHost implements ReplicaHost {
-  private final Queue<Runnable> tasks = new ArrayDeque<>();
+  private final Deque<Runnable> tasks = new ArrayDeque<>();
+  private final Map<Integer, List<Message>> sentMessages = new HashMap<>();
   private long nowMillis;
 
   public void advanceClock(long millis) {
     nowMillis += millis;
+  }
+
+  /** Returns the messages that were sent to {@code peerIndex} alone. */
+  public List<Message> getSentMessages(int peerIndex) {
+    return sentMessages.computeIfAbsent(peerIndex, _ -> new ArrayList<>());
+  }
+
+  public void runNewestTask() {
+    tasks.removeLast().run();
   }
 
   public void runNextTask() {
@@ -43,7 +55,9 @@ public final class ManualHost implements ReplicaHost {
   }
 
   @Override
-  public void sendMessage(int peerIndex, Message message) {}
+  public void sendMessage(int peerIndex, Message message) {
+    getSentMessages(peerIndex).add(message);
+  }
 
   @Override
   public void broadcastMessage(Message message) {}

@@ -3,11 +3,11 @@ package org.mixvote.testkit.fault;
 import org.mixvote.election.participant.Role;
 
 /**
- * A step of a node. All but {@code PROPOSAL} and {@code RELAY} end with its trustee's log entry.
+ * A step of a node. All but {@code CONSENSUS} and {@code RELAY} end with its trustee's log entry.
  */
 public enum Operation {
   DEAL(FaultPhase.CEREMONY),
-  PROPOSAL(FaultPhase.VOTING),
+  CONSENSUS(FaultPhase.VOTING),
   SHUFFLE(FaultPhase.MIXING),
   VERDICT(FaultPhase.MIXING),
   RELAY(FaultPhase.MIXING),
@@ -25,7 +25,7 @@ public enum Operation {
   }
 
   public boolean isPerformedBy(Role role) {
-    return role == Role.REPLICA || (this != VERDICT && this != RESULT);
+    return role == Role.REPLICA || (this != CONSENSUS && this != VERDICT && this != RESULT);
   }
 
   /** Returns whether the entries of the fastest trustees make those of the others obsolete. */

@@ -47,7 +47,11 @@ public final class ScenarioNode {
             : new ReplicaCommand(
                 new ReplicaDecorator(
                     decorator,
-                    host -> new StallingHost(host, context),
+                    host -> {
+                      PeerFlooder flooder = new PeerFlooder(host, context);
+                      flooder.start();
+                      return new StallingHost(host, context, flooder::observeSentMessage);
+                    },
                     new DelayingBlobRoutes(context)::decorateRoutes));
     System.exit(
         Main.createCommandLine(List.of(command))

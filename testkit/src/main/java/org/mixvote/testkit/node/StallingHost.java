@@ -25,12 +25,14 @@ import org.mixvote.tlog.checkpoint.CertifiedCheckpoint;
 final class StallingHost implements ReplicaHost {
   private final ReplicaHost delegate;
   private final NodeContext context;
+  private final Consumer<Message> broadcastObserver;
   private final ScheduledExecutorService timer =
       Executors.newSingleThreadScheduledExecutor(
           Thread.ofPlatform().name("stall").daemon().factory());
   private boolean hasStretchedTick;
 
-  StallingHost(ReplicaHost delegate, NodeContext context) {
+  StallingHost(ReplicaHost delegate, NodeContext context, Consumer<Message> broadcastObserver) {
+    this.broadcastObserver = broadcastObserver;
     this.delegate = delegate;
     this.context = context;
   }
@@ -42,6 +44,7 @@ final class StallingHost implements ReplicaHost {
 
   @Override
   public void broadcastMessage(Message message) {
+    broadcastObserver.accept(message);
     sendUnlessStalled(message, () -> delegate.broadcastMessage(message));
   }
 
