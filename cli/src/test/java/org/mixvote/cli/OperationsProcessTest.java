@@ -12,6 +12,9 @@ import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.time.OffsetDateTime;
+import java.time.ZoneOffset;
+import java.time.temporal.ChronoUnit;
 import java.util.ArrayList;
 import java.util.Base64;
 import java.util.HashMap;
@@ -60,7 +63,18 @@ class OperationsProcessTest {
 
   @Test
   void nodesRunReportBackUpMoveAndStop() throws Exception {
-    files = new OperatorFiles(directory, new TestElection(1, 1, 10));
+    // The processes use the system's clock, so the polls must lie in its future.
+    OffsetDateTime openingTime =
+        OffsetDateTime.now(ZoneOffset.UTC).truncatedTo(ChronoUnit.DAYS).plusYears(10);
+    files =
+        new OperatorFiles(
+            directory,
+            new TestElection(
+                1,
+                1,
+                10,
+                builder ->
+                    builder.setOpeningTime(openingTime).setClosingTime(openingTime.plusHours(14))));
     try (LoopbackPorts ports = LoopbackPorts.reserveBlock()) {
       addresses = ports.allocateAddresses(1, 1);
       initializeNodes();
