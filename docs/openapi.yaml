@@ -434,7 +434,7 @@ components:
       properties:
         format_version: {type: integer, const: 1}
         election_id: {$ref: "#/components/schemas/Hash"}
-        phase: {type: string, enum: [key_ceremony, awaiting_opening, voting, suspended, mixing, decryption, finished]}
+        phase: {type: string, enum: [key_ceremony, awaiting_opening, voting, suspended, mixing, embargoed, decryption, finished]}
         board_time_ms: {$ref: "#/components/schemas/TimeMs"}
         open_time_ms: {$ref: "#/components/schemas/TimeMs"}
         close_time_ms: {$ref: "#/components/schemas/TimeMs"}

@@ -65,6 +65,7 @@ test("both manifest versions yield their rules", () => {
     suspensionWindowMs: 900_000,
     leaseMarginMs: 18_000,
     isFirstCounterRequired: true,
+    embargoTime: undefined,
   });
   assert.equal(verifyText(vectors.manifest).rules.leaseMarginMs, 13_000);
 });
@@ -73,6 +74,12 @@ for (const [description, original, replacement, expectedError] of [
   ["the keys of another version", '"format_version":2', '"format_version":1', /manifest\.version/],
   ["an unknown version", '"format_version":2', '"format_version":3', /manifest\.version/],
   ["a tick gap that a leader can exceed", ":13000", ":12999", /maximum_tick_gap_ms 12999/],
+  [
+    "an embargo before the opening",
+    ":900000}",
+    ':900000,"embargo_time":"2001-01-01T00:00:00Z"}',
+    /embargo_time/,
+  ],
   ["a key deadline after the opening", '"2001-', '"9001-', /key_deadline/],
 ] as const) {
   test(`the second verifier refuses a manifest with ${description}`, () =>

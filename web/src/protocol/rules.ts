@@ -11,7 +11,7 @@ export interface RuleSource {
     tick_interval_ms: number;
   };
   /** Absent in version 1. */
-  rules?: { key_deadline: string; suspension_window_ms: number };
+  rules?: { key_deadline: string; suspension_window_ms: number; embargo_time?: string };
 }
 
 export interface ElectionRules {
@@ -25,6 +25,8 @@ export interface ElectionRules {
   suspensionWindowMs: number;
   leaseMarginMs: number;
   isFirstCounterRequired: boolean;
+  /** The first scheduled time before which nothing is decrypted. */
+  embargoTime?: string;
 }
 
 export function deriveRules(
@@ -61,5 +63,6 @@ export function deriveRules(
     suspensionWindowMs: rules.suspension_window_ms,
     leaseMarginMs: censorshipMs + 2 * clock_skew_ms,
     isFirstCounterRequired: true,
+    embargoTime: rules.embargo_time,
   };
 }

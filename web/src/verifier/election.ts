@@ -154,7 +154,13 @@ export function verifyManifest(bytes: Uint8Array, pinnedId: Uint8Array): Electio
     `opening_time ${opening_time} is not before closing_time ${closing_time}`,
   );
   const election = decodeElection(bytes, pinnedId);
-  const { keyDeadline, minimumTickGapMs } = election.rules;
+  const { keyDeadline, minimumTickGapMs, embargoTime } = election.rules;
+  const embargoLimit = manifest.rehearsal ? opening_time : closing_time;
+  requireContent(
+    !embargoTime ||
+      tryParseEpochNanoseconds(embargoTime)! > tryParseEpochNanoseconds(embargoLimit)!,
+    `embargo_time ${embargoTime} is not after ${embargoLimit}`,
+  );
   requireContent(
     tryParseEpochNanoseconds(keyDeadline)! <= tryParseEpochNanoseconds(opening_time)!,
     `key_deadline ${keyDeadline} is after opening_time ${opening_time}`,

@@ -125,7 +125,13 @@ const MANIFEST = v.object({
     lease_microseconds_per_ballot: defineInteger(0, 1_000_000),
     grace_ms: TIMEOUT,
   }),
-  rules: v.exactOptional(v.object({ key_deadline: OFFSET_TIME, suspension_window_ms: TIMEOUT })),
+  rules: v.exactOptional(
+    v.object({
+      key_deadline: OFFSET_TIME,
+      suspension_window_ms: TIMEOUT,
+      embargo_time: v.exactOptional(OFFSET_TIME),
+    }),
+  ),
   replicas: defineIdentities("replica", 31),
   mixers: defineIdentities("mixer", 400),
   registrars: defineIdentities("registrar", 8),

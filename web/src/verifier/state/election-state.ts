@@ -27,6 +27,7 @@ const ENTRY_TYPES = {
   reissue: 0x11,
   reschedule: 0x12,
   closeConfirmation: 0x13,
+  embargoExtension: 0x14,
 };
 const BALLOT_BYTE_COUNT = 265;
 
@@ -39,7 +40,7 @@ export class ElectionState {
   readonly unverifiedBallots: LoggedBallot[] = [];
   /** Present once polls have opened. */
   electionKey?: Uint8Array;
-  /** Present once the cascade is sealed. */
+  /** Present once the cascade is sealed and the embargo has ended. */
   decryption?: Decryption;
   outcome?: "certified" | "too_few_ballots";
   private firstEntryHash?: string;
@@ -66,7 +67,7 @@ export class ElectionState {
     if (this.schedule.hasClosed && !hadClosed) this.closePolls();
     this.firstEntryHash ??= location.entryHash;
     this.cascade.advanceSchedule();
-    if (!this.cascade.isSealed) return;
+    if (!this.cascade.isSealed || !this.schedule.hasEmbargoEnded()) return;
     this.decryption ??= new Decryption(
       this.election,
       this.cascade.currentListHash!,
@@ -96,6 +97,11 @@ export class ElectionState {
         return this.schedule.applyReschedule(reader);
       case ENTRY_TYPES.closeConfirmation:
         return this.schedule.applyCloseConfirmation(reader);
+      case ENTRY_TYPES.embargoExtension:
+        return this.schedule.applyEmbargoExtension(
+          reader,
+          Boolean(this.decryption ?? this.outcome),
+        );
     }
     const entry = readTrusteeEntry(this.election, this.firstEntryHash, type, reader, location);
     this.applyTrusteeEntry(entry);
@@ -179,7 +185,7 @@ export class ElectionState {
       case "verdict":
         return this.cascade.applyVerdict(entry);
       default:
-        requireCheck(this.decryption, "premature", "the cascade is not sealed");
+        requireCheck(this.decryption, "premature", "the cascade is not sealed, or is embargoed");
         return this.decryption.applyEntry(entry);
     }
   }

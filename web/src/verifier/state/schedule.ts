@@ -18,6 +18,8 @@ export class Schedule {
   /** The time of the suspending tick, while polls are suspended. */
   private suspendedTime?: number;
   private windowEndUptime = 0;
+  /** 0 without an embargo. */
+  private embargoTime: number;
 
   constructor(
     private readonly election: Election,
@@ -25,6 +27,11 @@ export class Schedule {
   ) {
     this.openingTime = parseEpochMs(election.manifest.opening_time);
     this.closingTime = parseEpochMs(election.manifest.closing_time);
+    this.embargoTime = election.rules.embargoTime ? parseEpochMs(election.rules.embargoTime) : 0;
+  }
+
+  hasEmbargoEnded(): boolean {
+    return this.clock.time >= this.embargoTime;
   }
 
   requireNotClosed(): void {
@@ -77,6 +84,7 @@ export class Schedule {
     );
     const hasPassed = closingTime <= this.clock.time;
     requireCheck(rehearsal || !hasPassed, "obsolete", `the closing time ${closingTime} has passed`);
+    if (this.embargoTime > 0) this.embargoTime += Math.max(0, closingTime - this.closingTime);
     this.rescheduleCount++;
     this.openingTime = openingTime;
     this.closingTime = closingTime;
@@ -95,6 +103,24 @@ export class Schedule {
       `no current suspension began at ${tickTime}`,
     );
     this.hasClosed = true;
+  }
+
+  applyEmbargoExtension(reader: ByteReader, isObsolete: boolean): void {
+    const startOffset = reader.offset;
+    const embargoTime = reader.readUint(8);
+    this.verifyQuorum("embargo-extension", reader, startOffset);
+    requireCheck(!isObsolete, "obsolete", "the embargo has ended");
+    requireCheck(
+      this.embargoTime > 0 && embargoTime < YEAR_10000_MS,
+      "invalid_content",
+      "the election has no embargo, or the time is after the year 9999",
+    );
+    requireCheck(
+      embargoTime > this.embargoTime,
+      "obsolete",
+      `the embargo already lasts until ${this.embargoTime}`,
+    );
+    this.embargoTime = embargoTime;
   }
 
   /** Reads the signatures that end the entry, which cover its bytes from `startOffset`. */

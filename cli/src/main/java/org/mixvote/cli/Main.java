@@ -23,6 +23,7 @@ import org.mixvote.cli.observer.AuditCommand;
 import org.mixvote.cli.observer.StatusCommand;
 import org.mixvote.cli.page.PageCommand;
 import org.mixvote.cli.proposal.ConfirmCloseCommand;
+import org.mixvote.cli.proposal.ExtendEmbargoCommand;
 import org.mixvote.cli.proposal.PostponeCommand;
 import org.mixvote.cli.proposal.ReissueCommand;
 import org.mixvote.cli.rehearsal.DemoCommand;
@@ -130,6 +131,7 @@ public final class Main {
     commands.put("reissue", ReissueCommand.class);
     commands.put("postpone", PostponeCommand.class);
     commands.put("confirm-close", ConfirmCloseCommand.class);
+    commands.put("extend-embargo", ExtendEmbargoCommand.class);
     commands.put("replica", ReplicaCommand.class);
     commands.put("mixer", MixerCommand.class);
     commands.put("preflight", PreflightCommand.class);

@@ -50,7 +50,9 @@ class OutageCommandTest {
           1,
           1,
           builder ->
-              builder.setRuleSettings(RuleSettings.createDefault(TestElection.OPENING_TIME)));
+              builder.setRuleSettings(
+                  RuleSettings.createDefault(TestElection.OPENING_TIME)
+                      .withEmbargoTime(TestElection.CLOSING_TIME.plusHours(1))));
   private static final Manifest MANIFEST = ELECTION.getManifest();
   private static final Duration REQUEST_TIMEOUT = Duration.ofMinutes(1);
 
@@ -102,6 +104,10 @@ class OutageCommandTest {
     waitForStatus(status -> status.phase().equals("voting") && status.rescheduleCount() == 1);
     runBoardCommand(submission).assertSuccess();
     runBoardCommand("confirm-close propose --output ./close").assertFailure(1, "not suspended");
+    String extension = "extend-embargo propose --output ./extension --embargo-time ";
+    runBoardCommand(extension + "2030-07-03T08:00Z").assertFailure(1, "within 21 days");
+    runBoardCommand(extension + "2030-06-03T08:00Z").assertSuccess();
+    runBoardCommand(signProposal("extend-embargo", "extension")).assertSuccess();
     stopNodes();
     assertThat(
             runBoardCommand(

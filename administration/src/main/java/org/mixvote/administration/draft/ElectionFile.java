@@ -47,6 +47,7 @@ public record ElectionFile(ElectionDraft draft, ZoneId openingZone, ZoneId closi
           "rehearsal",
           "key_deadline",
           "suspension_window_ms",
+          "embargo_time",
           "questions",
           "timeouts");
 
@@ -114,7 +115,10 @@ public record ElectionFile(ElectionDraft draft, ZoneId openingZone, ZoneId closi
             .orElse(defaults.keyDeadline()),
         root.findField("suspension_window_ms")
             .map(value -> (long) value.toInteger(0, Integer.MAX_VALUE))
-            .orElse(defaults.suspensionWindowMs()));
+            .orElse(defaults.suspensionWindowMs()),
+        root.findField("embargo_time")
+            .map(value -> parseTime(value).toOffsetDateTime())
+            .orElse(null));
   }
 
   private static Timeouts parseTimeouts(Document overrides) {

@@ -1,6 +1,7 @@
 package org.mixvote.administration.draft;
 
 import java.time.Duration;
+import java.time.OffsetDateTime;
 import java.time.ZonedDateTime;
 import java.util.List;
 import java.util.Locale;
@@ -10,6 +11,7 @@ import org.mixvote.administration.output.Language;
 import org.mixvote.election.manifest.LocalizedText;
 import org.mixvote.election.manifest.Manifest;
 import org.mixvote.election.manifest.Question;
+import org.mixvote.election.manifest.RuleSettings;
 import org.mixvote.election.participant.Identity;
 
 /** States in words what officials, registrars and operators should check before they commit. */
@@ -30,7 +32,7 @@ public final class ElectionPreview {
             draft.rules().rehearsal()
                 ? "REHEARSAL: the replicas can open and close polls early.\n"
                 : "",
-            formatSchedule(file) + formatRules(draft),
+            formatSchedule(file) + formatDeadlines(file) + formatRules(draft),
             draft.questions().stream()
                 .map(ElectionPreview::formatQuestion)
                 .collect(Collectors.joining()),
@@ -70,6 +72,22 @@ public final class ElectionPreview {
             openingTime.getOffset().equals(closingTime.getOffset())
                 ? ""
                 : " (the two UTC offsets differ)");
+  }
+
+  private static String formatDeadlines(ElectionFile file) {
+    RuleSettings settings = file.draft().rules().settings();
+    if (settings == null) {
+      return "";
+    }
+    OffsetDateTime embargoTime = settings.embargoTime();
+    return "Ceremony:    absent trustees are awaited until %s\nOutage:      across the close, it leaves %s to postpone\nEmbargo:     %s\n"
+        .formatted(
+            Language.EN.formatTime(settings.keyDeadline()),
+            formatDuration(Duration.ofMillis(settings.suspensionWindowMs())),
+            embargoTime == null
+                ? "none"
+                : "nothing is decrypted before "
+                    + Language.EN.formatTime(embargoTime.atZoneSameInstant(file.closingZone())));
   }
 
   private static String formatRules(ElectionDraft draft) {

@@ -6,7 +6,7 @@ import org.mixvote.administration.output.Language;
 import org.mixvote.common.Hash;
 import org.mixvote.common.VerificationException;
 import org.mixvote.election.entry.CloseConfirmationEntry;
-import org.mixvote.election.entry.ElectionEntry;
+import org.mixvote.election.entry.QuorumEntry;
 import org.mixvote.election.entry.Reschedule;
 import org.mixvote.election.json.Constraints;
 import org.mixvote.election.json.Json;
@@ -55,12 +55,7 @@ public record CloseConfirmationProposal(int formatVersion, Hash electionId, long
   }
 
   @Override
-  public byte[] buildSignedMessage(Manifest manifest) {
-    return CloseConfirmationEntry.buildSignedMessage(manifest, suspendedTimeMs);
-  }
-
-  @Override
-  public ElectionEntry buildEntry(List<ReplicaSignature> signatures) {
+  public QuorumEntry buildEntry(List<ReplicaSignature> signatures) {
     return new CloseConfirmationEntry(suspendedTimeMs, signatures);
   }
 }

@@ -9,7 +9,7 @@ import org.mixvote.administration.output.Language;
 import org.mixvote.common.Hash;
 import org.mixvote.common.MalformedDataException;
 import org.mixvote.common.VerificationException;
-import org.mixvote.election.entry.ElectionEntry;
+import org.mixvote.election.entry.QuorumEntry;
 import org.mixvote.election.entry.Reschedule;
 import org.mixvote.election.entry.RescheduleEntry;
 import org.mixvote.election.json.Constraints;
@@ -29,8 +29,6 @@ public record PostponementProposal(
     OffsetDateTime openingTime,
     OffsetDateTime closingTime)
     implements QuorumProposal {
-  /** A postponement cannot be undone, so a mistyped month or year must not pass. */
-  private static final Duration MAXIMUM_DELAY = Duration.ofDays(21);
 
   public PostponementProposal {
     Json.requireFormatVersion(formatVersion, FORMAT_VERSION);
@@ -103,12 +101,7 @@ public record PostponementProposal(
   }
 
   @Override
-  public byte[] buildSignedMessage(Manifest manifest) {
-    return toReschedule().buildSignedMessage(manifest);
-  }
-
-  @Override
-  public ElectionEntry buildEntry(List<ReplicaSignature> signatures) {
+  public QuorumEntry buildEntry(List<ReplicaSignature> signatures) {
     return new RescheduleEntry(toReschedule(), signatures);
   }
 

@@ -31,7 +31,9 @@ public final class ProposalFiles {
           PostponementProposal.class,
           "postpone",
           CloseConfirmationProposal.class,
-          "confirm-close");
+          "confirm-close",
+          EmbargoExtensionProposal.class,
+          "extend-embargo");
 
   private ProposalFiles() {}
 

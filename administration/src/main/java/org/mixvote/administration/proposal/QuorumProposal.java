@@ -1,8 +1,11 @@
 package org.mixvote.administration.proposal;
 
 import com.fasterxml.jackson.annotation.JsonIgnore;
+import java.time.Duration;
+import java.util.List;
 import org.mixvote.common.ByteReader;
 import org.mixvote.common.ByteWriter;
+import org.mixvote.election.entry.QuorumEntry;
 import org.mixvote.election.manifest.Manifest;
 import org.mixvote.election.participant.KeyFile;
 import org.mixvote.election.participant.Role;
@@ -11,9 +14,12 @@ import org.mixvote.tlog.key.Signature;
 
 /** A proposal that a quorum of replica operators signs. */
 public sealed interface QuorumProposal extends Proposal<ReplicaSignature>
-    permits PostponementProposal, CloseConfirmationProposal {
-  /** Returns the bytes that each replica signs. */
-  byte[] buildSignedMessage(Manifest manifest);
+    permits PostponementProposal, CloseConfirmationProposal, EmbargoExtensionProposal {
+  /** A delay cannot be undone, so a mistyped month or year must not pass. */
+  Duration MAXIMUM_DELAY = Duration.ofDays(21);
+
+  @Override
+  QuorumEntry buildEntry(List<ReplicaSignature> signatures);
 
   /** Returns the content of a signature file. */
   default byte[] createSignatureFile(Manifest manifest, KeyFile replicaKey) {
@@ -42,5 +48,9 @@ public sealed interface QuorumProposal extends Proposal<ReplicaSignature>
         .getReplicaKey(signerIndex)
         .verify("proposal.signature", buildSignedMessage(manifest), signature);
     return new ReplicaSignature(signerIndex, signature);
+  }
+
+  private byte[] buildSignedMessage(Manifest manifest) {
+    return buildEntry(List.of()).buildSignedMessage(manifest);
   }
 }

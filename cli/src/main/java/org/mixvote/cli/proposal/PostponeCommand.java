@@ -7,13 +7,11 @@ import java.time.ZoneOffset;
 import java.time.temporal.ChronoUnit;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
-import org.mixvote.administration.draft.ElectionTimes;
 import org.mixvote.administration.proposal.CurrentSchedule;
 import org.mixvote.administration.proposal.PostponementProposal;
 import org.mixvote.administration.proposal.Proposal;
 import org.mixvote.administration.proposal.ProposalFiles;
 import org.mixvote.cli.CommandClock;
-import org.mixvote.cli.UsageException;
 import org.mixvote.client.voting.VoterClient;
 import org.mixvote.election.entry.ElectionEntry;
 import org.mixvote.election.manifest.Manifest;
@@ -75,12 +73,7 @@ public final class PostponeCommand {
       if (closingTimeText.equals("now")) {
         return time.getClock().instant().atOffset(ZoneOffset.UTC).truncatedTo(ChronoUnit.SECONDS);
       }
-      return ElectionTimes.parseTime(
-              closingTimeText,
-              expected ->
-                  new UsageException(
-                      "--closing-time is \"%s\", expected %s".formatted(closingTimeText, expected)))
-          .toOffsetDateTime();
+      return ProposalSteps.parseTime("--closing-time", closingTimeText);
     }
   }
 

@@ -3,11 +3,13 @@ package org.mixvote.cli.proposal;
 import java.io.Console;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.time.OffsetDateTime;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.Callable;
+import org.mixvote.administration.draft.ElectionTimes;
 import org.mixvote.administration.proposal.CurrentSchedule;
 import org.mixvote.administration.proposal.Proposal;
 import org.mixvote.administration.proposal.ProposalClient;
@@ -215,5 +217,14 @@ final class ProposalSteps {
 
   static ProposalClient openClient(Manifest manifest, BoardOptions board) throws IOException {
     return new ProposalClient(manifest, board.listReplicaUrls(), board.getTimeout());
+  }
+
+  static OffsetDateTime parseTime(String optionName, String text) {
+    return ElectionTimes.parseTime(
+            text,
+            expected ->
+                new UsageException(
+                    "%s is \"%s\", expected %s".formatted(optionName, text, expected)))
+        .toOffsetDateTime();
   }
 }

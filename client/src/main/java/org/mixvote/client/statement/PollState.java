@@ -44,7 +44,7 @@ public record PollState(Stage stage, Optional<Point> electionKey) {
           case KEY_CEREMONY, AWAITING_OPENING -> Stage.NOT_OPEN;
           case VOTING -> Stage.OPEN;
           case SUSPENDED -> Stage.SUSPENDED;
-          case MIXING, DECRYPTION -> Stage.CLOSED;
+          case MIXING, EMBARGOED, DECRYPTION -> Stage.CLOSED;
           case FINISHED -> snapshot.getTally().isPresent() ? Stage.COUNTED : Stage.NOT_COUNTED;
         };
     return new PollState(

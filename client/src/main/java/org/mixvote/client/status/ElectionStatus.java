@@ -13,7 +13,7 @@ import org.mixvote.election.result.NamedTally;
  * safety. Times are epoch milliseconds of the board's clock.
  *
  * @param phase {@code key_ceremony}, {@code awaiting_opening}, {@code voting}, {@code suspended},
- *     {@code mixing}, {@code decryption} or {@code finished}
+ *     {@code mixing}, {@code embargoed}, {@code decryption} or {@code finished}
  */
 public record ElectionStatus(
     int formatVersion,

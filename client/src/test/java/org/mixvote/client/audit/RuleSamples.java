@@ -2,8 +2,10 @@ package org.mixvote.client.audit;
 
 import static org.mixvote.election.participant.TrusteeId.ofReplica;
 
+import java.time.OffsetDateTime;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import org.mixvote.common.Hash;
 import org.mixvote.crypto.ballot.BallotDraft;
@@ -27,6 +29,8 @@ final class RuleSamples {
 
   static List<Sample> listInvalidSamples() {
     return List.of(
+        createEmbargoSample(
+            "share-under-embargo", SampleElection::omitLastEntry, "entry.premature"),
         insertWhileSuspended(
             "ballot-while-suspended",
             run -> run.driver.createBallot(0, 1, 1),
@@ -72,6 +76,29 @@ final class RuleSamples {
   static void runVersion1Rules(SampleElection run) {
     complainAndCastMarkedBallot(run);
     run.finishElection(SampleElection.createTally(0, List.of(6L, 2L, 1L), List.of(3L, 1L, 3L, 2L)));
+  }
+
+  /**
+   * A postponement and an extension move the embargo. {@code script} follows the tick that ends it.
+   */
+  static Sample createEmbargoSample(
+      String name, Consumer<SampleElection> script, String... expectedFindings) {
+    OffsetDateTime embargoTime = TestElection.CLOSING_TIME.plusHours(1);
+    long extendedTimeMs = embargoTime.plusHours(1).toInstant().toEpochMilli();
+    return Sample.ofStart(
+            name,
+            run -> {
+              run.driver.appendEntry(run.election.signEmbargoExtension(extendedTimeMs));
+              run.driver.appendEntry(signReschedule(run, CLOSING_TIME_MS + 1));
+              run.finishCascade();
+              run.driver.appendTick(extendedTimeMs);
+              run.driver.appendTick(extendedTimeMs + 1);
+              script.accept(run);
+            },
+            expectedFindings)
+        .withSettings(
+            builder ->
+                builder.setRuleSettings(TestElection.RULE_SETTINGS.withEmbargoTime(embargoTime)));
   }
 
   static void expireSuspension(SampleElection run) {

@@ -59,6 +59,7 @@ final class ValidSamples {
             "replica 3: dkg.share"),
         Sample.of("version-1", RuleSamples::runVersion1Rules, "replica 3: dkg.share")
             .withSettings(builder -> builder.setRuleSettings(null)),
+        RuleSamples.createEmbargoSample("extended-embargo", _ -> {}),
         Sample.of("suspension-timeout", RuleSamples::expireSuspension),
         Sample.of("early-close-of-suspended-rehearsal", RuleSamples::closeSuspendedRehearsal)
             .withSettings(builder -> builder.setRehearsal(true)),

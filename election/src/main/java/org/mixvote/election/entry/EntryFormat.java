@@ -1,11 +1,14 @@
 package org.mixvote.election.entry;
 
+import java.util.List;
 import org.mixvote.common.ByteReader;
 import org.mixvote.common.ByteWriter;
 import org.mixvote.common.MalformedDataException;
 import org.mixvote.crypto.ballot.Ballot;
 import org.mixvote.crypto.dkg.Complaint;
 import org.mixvote.crypto.dkg.Deal;
+import org.mixvote.election.manifest.Manifest;
+import org.mixvote.tlog.ReplicaSignature;
 
 /** The type codes of election entries, and the header that they share: type, format version. */
 final class EntryFormat {
@@ -13,6 +16,7 @@ final class EntryFormat {
   static final int REISSUE = 0x11;
   static final int RESCHEDULE = 0x12;
   static final int CLOSE_CONFIRMATION = 0x13;
+  static final int EMBARGO_EXTENSION = 0x14;
   static final int DEAL = 0x20;
   static final int COMPLAINT = 0x21;
   static final int CONFIRMATION = 0x22;
@@ -36,6 +40,20 @@ final class EntryFormat {
     return new ByteWriter().writeUint8(type).writeUint8(VERSION);
   }
 
+  /** Encodes an entry whose body is one time and a quorum's signatures. */
+  static byte[] encodeSignedTime(int type, long timeMs, List<ReplicaSignature> signatures) {
+    ByteWriter writer = writeHeader(type).writeUint64(timeMs);
+    ReplicaSignature.encodeList(writer, signatures);
+    return writer.toBytes();
+  }
+
+  static byte[] buildTimeMessage(String label, Manifest manifest, long timeMs) {
+    return ByteWriter.withLabel(label)
+        .writeHash(manifest.getElectionId())
+        .writeUint64(timeMs)
+        .toBytes();
+  }
+
   /** Checks the format version and returns the type. */
   static int readHeader(ByteReader reader) {
     int type = reader.readUint8();
@@ -54,7 +72,10 @@ final class EntryFormat {
       case BALLOT -> new BallotEntry(Ballot.decode(reader));
       case REISSUE -> ReissueEntry.decode(reader);
       case RESCHEDULE -> RescheduleEntry.decode(reader);
-      case CLOSE_CONFIRMATION -> CloseConfirmationEntry.decode(reader);
+      case CLOSE_CONFIRMATION ->
+          new CloseConfirmationEntry(reader.readUint64(), ReplicaSignature.decodeList(reader));
+      case EMBARGO_EXTENSION ->
+          new EmbargoExtensionEntry(reader.readUint64(), ReplicaSignature.decodeList(reader));
       case DEAL -> TrusteeEntry.decode(reader, input -> new DealMessage(Deal.decode(input)));
       case COMPLAINT ->
           TrusteeEntry.decode(reader, input -> new ComplaintMessage(Complaint.decode(input)));

@@ -8,7 +8,7 @@ import org.mixvote.tlog.ReplicaSignature;
 
 /** A change of the polling times, with the signatures of a quorum of replicas. */
 public record RescheduleEntry(Reschedule reschedule, List<ReplicaSignature> signatures)
-    implements ElectionEntry {
+    implements QuorumEntry {
   public RescheduleEntry {
     signatures = ReplicaSignature.sort(signatures);
   }
@@ -18,11 +18,9 @@ public record RescheduleEntry(Reschedule reschedule, List<ReplicaSignature> sign
     return entry.length > 0 && entry[0] == EntryFormat.RESCHEDULE;
   }
 
-  /** Throws a {@code VerificationException} unless a quorum of distinct replicas has signed. */
-  public void verifySignatures(Manifest manifest) {
-    manifest
-        .getLogIdentity()
-        .verifyQuorum("reschedule.signature", reschedule.buildSignedMessage(manifest), signatures);
+  @Override
+  public byte[] buildSignedMessage(Manifest manifest) {
+    return reschedule.buildSignedMessage(manifest);
   }
 
   @Override

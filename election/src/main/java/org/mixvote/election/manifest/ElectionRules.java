@@ -1,5 +1,6 @@
 package org.mixvote.election.manifest;
 
+import java.time.OffsetDateTime;
 import org.jspecify.annotations.Nullable;
 import org.mixvote.common.MalformedDataException;
 import org.mixvote.election.json.Constraints;
@@ -15,6 +16,7 @@ import org.mixvote.election.json.Constraints;
  * @param leaseMarginMs the part of a lease that f Byzantine leaders can consume, by censoring and
  *     by advancing the clock
  * @param isFirstCounterRequired whether a plaintext counts only with the smallest valid counter
+ * @param embargoTimeMs the first scheduled end of the embargo, or 0 without one
  */
 public record ElectionRules(
     long keyDeadlineMs,
@@ -22,7 +24,8 @@ public record ElectionRules(
     long outageThresholdMs,
     long suspensionWindowMs,
     long leaseMarginMs,
-    boolean isFirstCounterRequired) {
+    boolean isFirstCounterRequired,
+    long embargoTimeMs) {
   private static final long MINIMUM_OUTAGE_THRESHOLD_MS = 40_000;
   private static final int FIRST_VERSION = 1;
   private static final int CURRENT_VERSION = 2;
@@ -56,14 +59,17 @@ public record ElectionRules(
           /* outageThresholdMs= */ Long.MAX_VALUE,
           /* suspensionWindowMs= */ 0,
           /* leaseMarginMs= */ censorshipMs + timeouts.clockSkewMs(),
-          /* isFirstCounterRequired= */ false);
+          /* isFirstCounterRequired= */ false,
+          /* embargoTimeMs= */ 0);
     }
+    OffsetDateTime embargoTime = settings.embargoTime();
     return new ElectionRules(
         settings.keyDeadline().toInstant().toEpochMilli(),
         /* isConfirmedKeyFinal= */ true,
         Math.max(MINIMUM_OUTAGE_THRESHOLD_MS, timeouts.computeCoalitionTickGapMs(faultCount)),
         settings.suspensionWindowMs(),
         /* leaseMarginMs= */ censorshipMs + 2 * timeouts.clockSkewMs(),
-        /* isFirstCounterRequired= */ true);
+        /* isFirstCounterRequired= */ true,
+        embargoTime == null ? 0 : embargoTime.toInstant().toEpochMilli());
   }
 }

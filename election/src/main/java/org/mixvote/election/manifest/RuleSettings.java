@@ -5,6 +5,7 @@ import static org.mixvote.election.json.Constraints.requireRange;
 import java.time.Duration;
 import java.time.OffsetDateTime;
 import java.time.temporal.ChronoUnit;
+import org.jspecify.annotations.Nullable;
 import org.mixvote.common.MalformedDataException;
 
 /**
@@ -13,8 +14,10 @@ import org.mixvote.common.MalformedDataException;
  *
  * @param keyDeadline the time before which no step of the key ceremony times out
  * @param suspensionWindowMs the uptime after an outage in which the closing time suspends the polls
+ * @param embargoTime if present, the time before which nothing is decrypted
  */
-public record RuleSettings(OffsetDateTime keyDeadline, long suspensionWindowMs) {
+public record RuleSettings(
+    OffsetDateTime keyDeadline, long suspensionWindowMs, @Nullable OffsetDateTime embargoTime) {
   public static final long DEFAULT_SUSPENSION_WINDOW_MS = Duration.ofMinutes(15).toMillis();
 
   private static final Duration DEFAULT_KEY_LEAD_TIME = Duration.ofDays(2);
@@ -25,7 +28,8 @@ public record RuleSettings(OffsetDateTime keyDeadline, long suspensionWindowMs) 
 
   /** Returns the defaults of a binding election. */
   public static RuleSettings createDefault(OffsetDateTime openingTime) {
-    return new RuleSettings(openingTime.minus(DEFAULT_KEY_LEAD_TIME), DEFAULT_SUSPENSION_WINDOW_MS);
+    return new RuleSettings(
+        openingTime.minus(DEFAULT_KEY_LEAD_TIME), DEFAULT_SUSPENSION_WINDOW_MS, null);
   }
 
   /** Returns the defaults of a rehearsal, whose ceremony steps can time out from now on. */
@@ -37,11 +41,15 @@ public record RuleSettings(OffsetDateTime keyDeadline, long suspensionWindowMs) 
   }
 
   public RuleSettings withKeyDeadline(OffsetDateTime value) {
-    return new RuleSettings(value, suspensionWindowMs);
+    return new RuleSettings(value, suspensionWindowMs, embargoTime);
   }
 
   public RuleSettings withSuspensionWindowMs(long value) {
-    return new RuleSettings(keyDeadline, value);
+    return new RuleSettings(keyDeadline, value, embargoTime);
+  }
+
+  public RuleSettings withEmbargoTime(OffsetDateTime value) {
+    return new RuleSettings(keyDeadline, suspensionWindowMs, value);
   }
 
   /** Checks the constraints between these settings and the rest of {@code document}. */
@@ -51,6 +59,15 @@ public record RuleSettings(OffsetDateTime keyDeadline, long suspensionWindowMs) 
       throw new MalformedDataException(
           "key_deadline %s must not be after opening_time %s, or before the epoch"
               .formatted(keyDeadline, document.openingTime()));
+    }
+    if (embargoTime != null) {
+      requireRange("year of embargo_time", embargoTime.getYear(), 1970, 9999);
+      // A rehearsal can close early.
+      OffsetDateTime limit = document.rehearsal() ? document.openingTime() : document.closingTime();
+      if (!embargoTime.isAfter(limit)) {
+        throw new MalformedDataException(
+            "embargo_time %s must be after %s".formatted(embargoTime, limit));
+      }
     }
     Timeouts timeouts = document.timeouts();
     requireRange(

@@ -21,6 +21,7 @@ import org.mixvote.election.state.count.Count;
 record DecryptionRules(ElectionSnapshot snapshot) {
   DecryptionRules {
     rejectIf(snapshot.getSealedListHash().isEmpty(), PREMATURE, () -> "the cascade is not sealed");
+    rejectIf(snapshot.getPhase() == Phase.EMBARGOED, PREMATURE, () -> "the embargo has not ended");
   }
 
   Count addShare(Logged<DecryptionShareMessage> entry) {

@@ -71,8 +71,11 @@ public record ElectionSnapshot(
     if (getOutcome().isPresent()) {
       return Phase.FINISHED;
     }
+    if (getSealedListHash().isPresent()) {
+      return clock.timeMs() < schedule.embargoTimeMs() ? Phase.EMBARGOED : Phase.DECRYPTION;
+    }
     if (schedule.hasClosed()) {
-      return getSealedListHash().isPresent() ? Phase.DECRYPTION : Phase.MIXING;
+      return Phase.MIXING;
     }
     if (schedule.isSuspended()) {
       return Phase.SUSPENDED;
@@ -159,7 +162,7 @@ public record ElectionSnapshot(
   /** Returns the shape of each blob of each entry that {@code trustee} may post now. */
   public List<BlobShape> getAllowedUploads(TrusteeId trustee) {
     if (getSealedListHash().isPresent()) {
-      return BlobShape.ofShards(getShards());
+      return getPhase() == Phase.EMBARGOED ? List.of() : BlobShape.ofShards(getShards());
     }
     if (getOutcome().isPresent()) {
       return List.of();

@@ -9,10 +9,9 @@ import org.mixvote.crypto.ballot.BallotContext;
 import org.mixvote.crypto.ballot.BallotVerifier;
 import org.mixvote.crypto.dkg.Deal;
 import org.mixvote.election.entry.BallotEntry;
-import org.mixvote.election.entry.CloseConfirmationEntry;
 import org.mixvote.election.entry.DealMessage;
+import org.mixvote.election.entry.QuorumEntry;
 import org.mixvote.election.entry.ReissueEntry;
-import org.mixvote.election.entry.RescheduleEntry;
 import org.mixvote.election.entry.TrusteeEntry;
 import org.mixvote.election.manifest.Manifest;
 import org.mixvote.election.state.collection.BoundedCache;
@@ -118,10 +117,7 @@ public final class EntryVerifier {
     switch (decoded) {
       case DecodedEntry.OfNonce(RejoinNonce nonce) -> nonce.verify(manifest.getLogIdentity());
       case DecodedEntry.OfElection(ReissueEntry entry, Hash _) -> entry.verifyParts(manifest);
-      case DecodedEntry.OfElection(RescheduleEntry entry, Hash _) ->
-          entry.verifySignatures(manifest);
-      case DecodedEntry.OfElection(CloseConfirmationEntry entry, Hash _) ->
-          entry.verifySignatures(manifest);
+      case DecodedEntry.OfElection(QuorumEntry entry, Hash _) -> entry.verifySignatures(manifest);
       case DecodedEntry.OfElection(TrusteeEntry entry, Hash _) -> verifyMessage(entry);
       case DecodedEntry.OfElection(BallotEntry _, Hash hash) ->
           throw new IllegalArgumentException("ballot " + hash + " must be verified in a batch");

@@ -26,6 +26,7 @@ import org.mixvote.election.entry.ConfirmationMessage;
 import org.mixvote.election.entry.DealMessage;
 import org.mixvote.election.entry.DecryptionShareMessage;
 import org.mixvote.election.entry.ElectionEntry;
+import org.mixvote.election.entry.EmbargoExtensionEntry;
 import org.mixvote.election.entry.Logged;
 import org.mixvote.election.entry.PlaintextsMessage;
 import org.mixvote.election.entry.ReadyMessage;
@@ -174,6 +175,13 @@ final class Fold {
       case CloseConfirmationEntry confirmation ->
           updateSchedule(
               schedule.withCloseConfirmation(confirmation.suspendedTimeMs(), clock.timeMs()));
+      case EmbargoExtensionEntry extension -> {
+        rejectIf(
+            toSnapshot().getPhase().compareTo(Phase.EMBARGOED) > 0,
+            OBSOLETE,
+            () -> "the embargo has ended");
+        schedule = schedule.withEmbargoExtension(extension.embargoTimeMs());
+      }
       case TrusteeEntry signed -> {
         requireFirstEntryHash(signed.firstEntryHash());
         applyMessage(

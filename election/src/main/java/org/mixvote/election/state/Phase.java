@@ -1,6 +1,6 @@
 package org.mixvote.election.state;
 
-/** The stages of an election. */
+/** The stages of an election, in order. */
 public enum Phase {
   KEY_CEREMONY,
   AWAITING_OPENING,
@@ -10,6 +10,8 @@ public enum Phase {
    */
   SUSPENDED,
   MIXING,
+  /** The cascade is sealed, and decryption waits for the end of the embargo. */
+  EMBARGOED,
   DECRYPTION,
   FINISHED
 }

@@ -54,6 +54,12 @@ public record Waiting(List<TrusteeId> trustees, long sinceTimeMs, String nextSte
                           schedule.windowEndUptimeMs() - snapshot.clock().uptimeMs(), 1000),
                       snapshot.manifest().getLogIdentity().getQuorumSize()));
       case MIXING -> describeMixing(snapshot, snapshot.cascade().orElseThrow());
+      case EMBARGOED ->
+          new Waiting(
+              List.of(),
+              snapshot.cascade().orElseThrow().getStepStartTimeMs(),
+              "decryption starts when the embargo ends, at "
+                  + Instant.ofEpochMilli(schedule.embargoTimeMs()));
       case DECRYPTION -> describeDecryption(snapshot);
       case FINISHED -> describeEnd(snapshot);
     };
@@ -140,7 +146,9 @@ public record Waiting(List<TrusteeId> trustees, long sinceTimeMs, String nextSte
                 count.findShare(trustee).isEmpty()
                     || count.claims().stream().anyMatch(claim -> !claim.hasShare(trustee))
                     || (awaitsResults && !trustee.isMixer() && !count.hasResult(trustee))),
-        snapshot.cascade().orElseThrow().getStepStartTimeMs(),
+        Math.max(
+            snapshot.cascade().orElseThrow().getStepStartTimeMs(),
+            snapshot.schedule().embargoTimeMs()),
         "valid shares of %s mixers and %s replicas decrypt; %s equal results certify the tally"
             .formatted(
                 manifest.getCommittee(Role.MIXER).threshold(),

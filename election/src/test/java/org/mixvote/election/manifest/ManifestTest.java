@@ -55,11 +55,11 @@ class ManifestTest {
     assertThat(manifest.getMinimumBallotCount()).isEqualTo(10);
     assertThat(manifest.getRevoteIntervalMs()).isEqualTo(10_000);
     assertThat(manifest.computeLeaseDurationMs(4_000_000)).isEqualTo(55_000);
-    assertThat(manifest.getRules())
-        .isEqualTo(new ElectionRules(0, true, 40_000, 900_000, 18_000, true));
+    RuleSettings defaults = RuleSettings.createDefault(TestElection.OPENING_TIME);
+    long keyDeadlineMs = TestElection.OPENING_TIME.minusDays(2).toInstant().toEpochMilli();
+    assertThat(election.createBuilder().setRuleSettings(defaults).build().getRules())
+        .isEqualTo(new ElectionRules(keyDeadlineMs, true, 40_000, 900_000, 18_000, true, 0));
     assertThat(Timeouts.DEFAULT.withMinimumTickGap()).isEqualTo(Timeouts.DEFAULT);
-    assertThat(RuleSettings.createDefault(TestElection.OPENING_TIME).keyDeadline())
-        .isEqualTo(TestElection.OPENING_TIME.minusDays(2));
   }
 
   @Test
@@ -72,7 +72,7 @@ class ManifestTest {
         .startsWith("{\"format_version\":1,")
         .contains("\"grace_ms\":30000},\"replicas\":");
     assertThat(Manifest.decode(bytes).getRules())
-        .isEqualTo(new ElectionRules(0, false, Long.MAX_VALUE, 0, 13_000, false));
+        .isEqualTo(new ElectionRules(0, false, Long.MAX_VALUE, 0, 13_000, false, 0));
     assertRefused(
         builder -> builder.setTimeouts(timeouts), "maximum_tick_gap_ms is 3000, expected 13000");
   }
@@ -163,6 +163,11 @@ class ManifestTest {
             builder.setRuleSettings(
                 TestElection.RULE_SETTINGS.withKeyDeadline(TestElection.CLOSING_TIME)),
         "must not be after opening_time");
+    assertRefused(
+        builder ->
+            builder.setRuleSettings(
+                TestElection.RULE_SETTINGS.withEmbargoTime(TestElection.CLOSING_TIME)),
+        "embargo_time");
     assertRefused(builder -> builder.setMinimumBallotCount(0), "minimum_ballot_count is 0");
     assertRefused(builder -> builder.setTitle(LocalizedText.ofEnglish("a\u001b[2J")), "U+001B");
     assertRefused(builder -> builder.setTimeouts(Timeouts.DEFAULT.withGraceMs(0)), "grace_ms is 0");

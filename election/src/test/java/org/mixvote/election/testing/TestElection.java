@@ -21,6 +21,8 @@ import org.mixvote.crypto.secret.SecretSeed;
 import org.mixvote.election.entry.CloseConfirmationEntry;
 import org.mixvote.election.entry.ComplaintMessage;
 import org.mixvote.election.entry.DealMessage;
+import org.mixvote.election.entry.EmbargoExtensionEntry;
+import org.mixvote.election.entry.QuorumEntry;
 import org.mixvote.election.entry.ReissueEntry;
 import org.mixvote.election.entry.ReissuePart;
 import org.mixvote.election.entry.Reschedule;
@@ -219,9 +221,16 @@ public final class TestElection {
 
   /** Confirms the close of the polls that were suspended at {@code suspendedTimeMs}. */
   public CloseConfirmationEntry signCloseConfirmation(long suspendedTimeMs) {
-    byte[] message = CloseConfirmationEntry.buildSignedMessage(manifest, suspendedTimeMs);
-    return new CloseConfirmationEntry(
-        suspendedTimeMs,
+    return signQuorumEntry(signatures -> new CloseConfirmationEntry(suspendedTimeMs, signatures));
+  }
+
+  public EmbargoExtensionEntry signEmbargoExtension(long embargoTimeMs) {
+    return signQuorumEntry(signatures -> new EmbargoExtensionEntry(embargoTimeMs, signatures));
+  }
+
+  private <E extends QuorumEntry> E signQuorumEntry(Function<List<ReplicaSignature>, E> factory) {
+    byte[] message = factory.apply(List.of()).buildSignedMessage(manifest);
+    return factory.apply(
         signWithQuorum(
             key ->
                 new ReplicaSignature(

@@ -96,7 +96,7 @@ public final class PollControl {
   }
 
   private static boolean hasClosed(ElectionStatus status) {
-    return Set.of("mixing", "decryption", "finished").contains(status.phase());
+    return Set.of("mixing", "embargoed", "decryption", "finished").contains(status.phase());
   }
 
   private synchronized CompletableFuture<?> submitReschedule(long timeMs) {

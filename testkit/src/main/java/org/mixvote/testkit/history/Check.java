@@ -35,6 +35,9 @@ enum Check {
       "P4", "the reschedule follows the close, is out of sequence, or has forbidden times"),
   CLOSE_CONFIRMATION_UNAUTHORIZED("P4", "the confirmation lacks a quorum of valid signatures"),
   CLOSE_CONFIRMATION_INVALID("P4", "the confirmation does not name the current suspension"),
+  EMBARGO_EXTENSION_INVALID(
+      "P4", "the extension lacks a quorum, is not later, or follows the embargo"),
+  DECRYPTION_UNDER_EMBARGO("P4", "decryption starts before the embargo has ended"),
   RESULT_UNPROVEN("P4", "a result is logged before this shard has proven plaintexts"),
   RECORD_UNREADABLE("P5", "the archived board or a record of the run is incomplete or malformed"),
   OUTCOME_MISSING("P5", "clients saw an outcome that the log does not reach"),

@@ -35,6 +35,9 @@ final class ElectionModel {
   final Map<Trustee, List<ECPoint>> dealCommitments = new HashMap<>();
   boolean tooFewBallots;
 
+  /** The smallest log size from which the embargo has ended for good. */
+  int embargoEndLogSize;
+
   private final Archive archive;
   private final Violations violations;
   private final ScheduleModel schedule;
@@ -104,6 +107,8 @@ final class ElectionModel {
       case Entry.REISSUE -> applyReissue(entry);
       case Entry.RESCHEDULE -> schedule.applyReschedule(entry);
       case Entry.CLOSE_CONFIRMATION -> schedule.applyCloseConfirmation(entry);
+      case Entry.EMBARGO_EXTENSION ->
+          schedule.applyEmbargoExtension(entry, entry.index() >= cascade.sealLogSize);
       case Entry.DEAL -> getCeremony(entry).applyDeal(entry);
       case Entry.COMPLAINT -> getCeremony(entry).applyComplaint(entry);
       case Entry.CONFIRMATION -> getCeremony(entry).applyConfirmation(entry);
@@ -113,6 +118,11 @@ final class ElectionModel {
       closePolls();
     }
     cascade.applyEntry(entry);
+    if (!schedule.hasEmbargoEnded()) {
+      embargoEndLogSize = entry.index() + 2;
+      violations.require(
+          entry.getType() < Entry.DECRYPTION_SHARE, Check.DECRYPTION_UNDER_EMBARGO, entry);
+    }
   }
 
   private boolean isSignedByAuthor(Entry entry) {

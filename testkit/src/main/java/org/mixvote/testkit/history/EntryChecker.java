@@ -39,6 +39,10 @@ record EntryChecker(Archive archive, ElectionModel election, Violations violatio
         Entry.CLOSE_CONFIRMATION,
         Check.CLOSE_CONFIRMATION_UNAUTHORIZED,
         entry -> isSignedByQuorum(entry, "close-confirmation", Long.BYTES));
+    checkEach(
+        Entry.EMBARGO_EXTENSION,
+        Check.EMBARGO_EXTENSION_INVALID,
+        entry -> isSignedByQuorum(entry, "embargo-extension", Long.BYTES));
   }
 
   private void checkEach(int entryType, Check check, Predicate<Entry> isValid) {

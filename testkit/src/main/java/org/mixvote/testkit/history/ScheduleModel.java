@@ -18,6 +18,7 @@ final class ScheduleModel {
   private int rescheduleCount;
   private long openingTimeMs;
   private long closingTimeMs;
+  private long embargoTimeMs;
   private long windowEndUptimeMs;
   private long suspendedTimeMs = NOT_SUSPENDED;
 
@@ -26,6 +27,11 @@ final class ScheduleModel {
     this.violations = violations;
     openingTimeMs = Rules.parseTime(archive.manifest.required("opening_time"));
     closingTimeMs = Rules.parseTime(archive.manifest.required("closing_time"));
+    embargoTimeMs = archive.rules.embargoTimeMs();
+  }
+
+  boolean hasEmbargoEnded() {
+    return boardTimeMs >= embargoTimeMs;
   }
 
   boolean admitsBallots() {
@@ -64,6 +70,9 @@ final class ScheduleModel {
             && (isPostponement || archive.manifest.required("rehearsal").asBoolean()),
         Check.RESCHEDULE_INVALID,
         reschedule);
+    if (embargoTimeMs > 0) {
+      embargoTimeMs += Math.max(0, nextClosingTimeMs - closingTimeMs);
+    }
     rescheduleCount++;
     openingTimeMs = nextOpeningTimeMs;
     closingTimeMs = nextClosingTimeMs;
@@ -77,5 +86,14 @@ final class ScheduleModel {
         Check.CLOSE_CONFIRMATION_INVALID,
         confirmation);
     closed = true;
+  }
+
+  void applyEmbargoExtension(Entry extension, boolean isSealed) {
+    long timeMs = extension.openBody().readLong();
+    violations.require(
+        embargoTimeMs > 0 && timeMs > embargoTimeMs && !(isSealed && hasEmbargoEnded()),
+        Check.EMBARGO_EXTENSION_INVALID,
+        extension);
+    embargoTimeMs = timeMs;
   }
 }

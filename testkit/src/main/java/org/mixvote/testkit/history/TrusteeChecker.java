@@ -80,6 +80,8 @@ final class TrusteeChecker {
     String subject = trustee + " at log size " + logSize;
     violations.require(logSize >= cascade.sealLogSize, Check.DECRYPTION_BEFORE_SEAL, subject);
     violations.require(
+        logSize >= election.embargoEndLogSize, Check.DECRYPTION_UNDER_EMBARGO, subject);
+    violations.require(
         listHash.equals(cascade.currentListHash), Check.DECRYPTION_OF_OTHER_LIST, subject);
   }
 

@@ -20,6 +20,7 @@ import org.mixvote.administration.draft.DraftFile;
 import org.mixvote.administration.draft.ElectionDraft;
 import org.mixvote.administration.draft.ElectionFile;
 import org.mixvote.administration.proposal.CloseConfirmationProposal;
+import org.mixvote.administration.proposal.EmbargoExtensionProposal;
 import org.mixvote.administration.proposal.PostponementProposal;
 import org.mixvote.administration.proposal.Proposal;
 import org.mixvote.administration.proposal.ProposalFiles;
@@ -134,6 +135,8 @@ record FileTargets(Path directory) {
     return List.of(
         createProposalTarget("postponement.json", postponement),
         createProposalTarget("close.json", new CloseConfirmationProposal(1, HASH, 1)),
+        createProposalTarget(
+            "embargo.json", new EmbargoExtensionProposal(1, HASH, manifest.getClosingTime())),
         createProposalTarget("reissue.json", new ReissueProposal(1, HASH, 0, Point.GENERATOR)),
         createTarget(
             "proposal-signature",

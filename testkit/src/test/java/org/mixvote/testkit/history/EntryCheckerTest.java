@@ -12,9 +12,11 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.mixvote.common.Hash;
 import org.mixvote.election.entry.BallotEntry;
 import org.mixvote.election.entry.ComplaintMessage;
 import org.mixvote.election.entry.DealMessage;
+import org.mixvote.election.entry.DecryptionShareMessage;
 import org.mixvote.election.entry.Reschedule;
 import org.mixvote.election.participant.TrusteeId;
 import org.mixvote.election.testing.ElectionDriver;
@@ -28,7 +30,15 @@ import org.mixvote.tlog.blob.Blob;
  * postponement.
  */
 class EntryCheckerTest {
-  private static final TestElection ELECTION = new TestElection(4, 1, 3);
+  private static final TestElection ELECTION =
+      new TestElection(
+          4,
+          1,
+          3,
+          builder ->
+              builder.setRuleSettings(
+                  TestElection.RULE_SETTINGS.withEmbargoTime(
+                      TestElection.CLOSING_TIME.plusHours(1))));
   private static final long OPENING_TIME_MS = TestElection.OPENING_TIME.toInstant().toEpochMilli();
   private static final long CLOSING_TIME_MS = TestElection.CLOSING_TIME.toInstant().toEpochMilli();
   private static final long RETURN_TIME_MS = CLOSING_TIME_MS + 120_000;
@@ -130,6 +140,19 @@ class EntryCheckerTest {
   void noDealFollowsTheConfirmation() throws IOException {
     assertThat(findViolations(ELECTION.signEntry(CHEATER, ELECTION.createDeal(CHEATER))))
         .containsExactly("deal_after_confirmation");
+  }
+
+  @Test
+  void embargoMovesOnlyLaterAndAdmitsNoShare() throws IOException {
+    long embargoTimeMs = CLOSING_TIME_MS + 3_660_000;
+    byte[] share =
+        ELECTION.signEntry(CHEATER, new DecryptionShareMessage(Hash.compute(), List.of()));
+
+    assertThat(findViolations(ELECTION.signEmbargoExtension(embargoTimeMs + 1).toEntry()))
+        .isEmpty();
+    assertThat(findViolations(ELECTION.signEmbargoExtension(embargoTimeMs).toEntry()))
+        .containsExactly("embargo_extension_invalid");
+    assertThat(findViolations(share)).contains("decryption_under_embargo");
   }
 
   private byte[] signBallot(int issueNumber) {

@@ -9,7 +9,6 @@ import org.mixvote.crypto.decryption.AggregateDecryption;
 import org.mixvote.crypto.decryption.AggregateShare;
 import org.mixvote.election.entry.AggregateShareMessage;
 import org.mixvote.election.state.ElectionSnapshot;
-import org.mixvote.election.state.Phase;
 import org.mixvote.election.state.count.PlaintextClaim;
 
 /**
@@ -26,7 +25,7 @@ public final class AggregateShareDuty implements Duty {
 
   @Override
   public void handleSnapshot(ElectionSnapshot snapshot) throws IOException, InterruptedException {
-    if (snapshot.getPhase() != Phase.DECRYPTION) {
+    if (!context.mayDecrypt(snapshot)) {
       return;
     }
     if (!isListBound) {

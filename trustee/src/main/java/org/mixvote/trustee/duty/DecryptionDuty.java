@@ -14,7 +14,6 @@ import org.mixvote.election.entry.DecryptionShareMessage;
 import org.mixvote.election.entry.ShareShard;
 import org.mixvote.election.manifest.Manifest;
 import org.mixvote.election.state.ElectionSnapshot;
-import org.mixvote.election.state.Phase;
 import org.mixvote.election.state.time.BoardClock;
 import org.mixvote.trustee.pipeline.DecryptionChecker;
 import org.slf4j.Logger;
@@ -41,7 +40,7 @@ public final class DecryptionDuty implements Duty {
 
   @Override
   public void handleSnapshot(ElectionSnapshot snapshot) throws IOException, InterruptedException {
-    if (snapshot.getPhase() != Phase.DECRYPTION || !hasKeyShare) {
+    if (!context.mayDecrypt(snapshot) || !hasKeyShare) {
       deliveries.values().forEach(ShardDelivery::cancelUploads);
       deliveries.clear();
       return;

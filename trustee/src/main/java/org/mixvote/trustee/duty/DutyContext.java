@@ -6,6 +6,7 @@ import org.mixvote.crypto.elgamal.CiphertextList;
 import org.mixvote.crypto.records.RecordSource;
 import org.mixvote.election.participant.TrusteeId;
 import org.mixvote.election.state.ElectionSnapshot;
+import org.mixvote.election.state.Phase;
 import org.mixvote.election.state.cascade.Lease;
 import org.mixvote.math.Parallelism;
 import org.mixvote.tlog.blob.StoredBlob;
@@ -52,6 +53,15 @@ public record DutyContext(
     try (Upload upload = new Upload(this, records)) {
       return upload.awaitStorage();
     }
+  }
+
+  /**
+   * Tells whether this trustee may use its key share. Shares travel outside the log, so its own
+   * clock must have reached the end of the embargo too.
+   */
+  boolean mayDecrypt(ElectionSnapshot snapshot) {
+    return snapshot.getPhase() == Phase.DECRYPTION
+        && System.currentTimeMillis() >= snapshot.schedule().embargoTimeMs();
   }
 
   /** Verifies the sealed list and durably makes it the only one that this trustee decrypts. */

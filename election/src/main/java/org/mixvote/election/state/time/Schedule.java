@@ -21,6 +21,7 @@ import org.mixvote.election.state.rejection.Rejection;
  *
  * @param suspendedTimeMs the time of the suspending tick, while polls are suspended
  * @param windowEndUptimeMs the uptime at which the suspension window of the last outage ends
+ * @param embargoTimeMs the time before which nothing is decrypted, or 0 without an embargo
  */
 public record Schedule(
     long openingTimeMs,
@@ -29,7 +30,8 @@ public record Schedule(
     OptionalLong openedTimeMs,
     OptionalLong suspendedTimeMs,
     OptionalLong closedTimeMs,
-    long windowEndUptimeMs) {
+    long windowEndUptimeMs,
+    long embargoTimeMs) {
   public static Schedule createInitial(Manifest manifest) {
     return new Schedule(
         manifest.getOpeningTime().toInstant().toEpochMilli(),
@@ -38,7 +40,8 @@ public record Schedule(
         OptionalLong.empty(),
         OptionalLong.empty(),
         OptionalLong.empty(),
-        0);
+        0,
+        manifest.getRules().embargoTimeMs());
   }
 
   public boolean hasOpened() {
@@ -111,6 +114,7 @@ public record Schedule(
     if (!isRehearsal) {
       requirePostponement(reschedule, timeMs);
     }
+    long delayMs = Math.max(0, reschedule.closingTimeMs() - closingTimeMs);
     Schedule next =
         new Schedule(
             reschedule.openingTimeMs(),
@@ -119,7 +123,8 @@ public record Schedule(
             openedTimeMs,
             OptionalLong.empty(),
             closedTimeMs,
-            windowEndUptimeMs);
+            windowEndUptimeMs,
+            embargoTimeMs == 0 ? 0 : embargoTimeMs + delayMs);
     return isSuspended() && next.closingTimeMs <= timeMs ? next.withClose(timeMs) : next;
   }
 
@@ -131,6 +136,27 @@ public record Schedule(
         tickTimeMs > timeMs ? PREMATURE : OBSOLETE,
         () -> "no current suspension began at " + Instant.ofEpochMilli(tickTimeMs));
     return withClose(timeMs);
+  }
+
+  /** Moves the end of the embargo to {@code timeMs}, before decryption has begun. */
+  public Schedule withEmbargoExtension(long timeMs) {
+    rejectIf(
+        embargoTimeMs == 0 || timeMs > Reschedule.MAXIMUM_TIME_MS,
+        INVALID_CONTENT,
+        () -> "the election has no embargo, or the time is after the year 9999");
+    rejectIf(
+        timeMs <= embargoTimeMs,
+        OBSOLETE,
+        () -> "the embargo already lasts until " + Instant.ofEpochMilli(embargoTimeMs));
+    return new Schedule(
+        openingTimeMs,
+        closingTimeMs,
+        rescheduleCount,
+        openedTimeMs,
+        suspendedTimeMs,
+        closedTimeMs,
+        windowEndUptimeMs,
+        timeMs);
   }
 
   private void requirePostponement(Reschedule reschedule, long timeMs) {
@@ -157,7 +183,8 @@ public record Schedule(
         opened,
         suspended,
         closedTimeMs,
-        windowEndMs);
+        windowEndMs,
+        embargoTimeMs);
   }
 
   private Schedule withClose(long timeMs) {
@@ -168,6 +195,7 @@ public record Schedule(
         openedTimeMs,
         OptionalLong.empty(),
         OptionalLong.of(timeMs),
-        windowEndUptimeMs);
+        windowEndUptimeMs,
+        embargoTimeMs);
   }
 }

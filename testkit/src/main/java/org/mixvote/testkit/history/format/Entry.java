@@ -11,6 +11,7 @@ public record Entry(int index, byte[] bytes) {
   public static final int REISSUE = 0x11;
   public static final int RESCHEDULE = 0x12;
   public static final int CLOSE_CONFIRMATION = 0x13;
+  public static final int EMBARGO_EXTENSION = 0x14;
   public static final int DEAL = 0x20;
   public static final int COMPLAINT = 0x21;
   public static final int CONFIRMATION = 0x22;

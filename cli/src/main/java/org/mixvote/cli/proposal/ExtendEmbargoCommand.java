@@ -1,0 +1,63 @@
+package org.mixvote.cli.proposal;
+
+import org.mixvote.administration.proposal.EmbargoExtensionProposal;
+import org.mixvote.administration.proposal.Proposal;
+import org.mixvote.cli.CommandClock;
+import org.mixvote.client.voting.VoterClient;
+import org.mixvote.election.manifest.Manifest;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+
+/** Moves the end of the embargo later. */
+@Command(
+    name = "extend-embargo",
+    description = "Delay the decryption, with the signatures of a quorum of replicas.",
+    subcommands = {
+      ExtendEmbargoCommand.Propose.class,
+      ExtendEmbargoCommand.Show.class,
+      ExtendEmbargoCommand.Sign.class,
+      ExtendEmbargoCommand.Submit.class
+    })
+public final class ExtendEmbargoCommand {
+  @Command(name = "propose", description = "Write a proposal for a later end of the embargo.")
+  static final class Propose extends ProposalSteps.Propose {
+    @Option(
+        names = "--embargo-time",
+        required = true,
+        paramLabel = "TIME",
+        description = "Such as \"2030-03-03 23:00 Europe/Zurich\".")
+    String embargoTimeText;
+
+    @Mixin CommandClock time;
+
+    @Override
+    Proposal<?> createProposal(Manifest manifest, VoterClient client) {
+      return EmbargoExtensionProposal.create(
+          manifest,
+          ProposalSteps.parseTime("--embargo-time", embargoTimeText),
+          time.getClock().instant());
+    }
+  }
+
+  @Command(name = "show", description = "State a proposal in words.")
+  static final class Show extends ProposalSteps.Show<EmbargoExtensionProposal> {
+    Show() {
+      super(EmbargoExtensionProposal.class);
+    }
+  }
+
+  @Command(name = "sign", description = "Show the proposal, and sign as a replica's operator.")
+  static final class Sign extends ProposalSteps.SignAsReplica<EmbargoExtensionProposal> {
+    Sign() {
+      super(EmbargoExtensionProposal.class);
+    }
+  }
+
+  @Command(name = "submit", description = "Put the signed extension on the board.")
+  static final class Submit extends ProposalSteps.Submit<EmbargoExtensionProposal> {
+    Submit() {
+      super(EmbargoExtensionProposal.class);
+    }
+  }
+}
