@@ -53,9 +53,7 @@ final class RunbookDrill {
   /** Loses two disks, which is one more than four replicas tolerate. */
   void recoverLostDisks() throws Exception {
     runBlock("mixvote backup");
-    for (int index = 0; index < 4; index++) {
-      guide.killServer("replica-" + index);
-    }
+    killReplicas();
     Directories.deleteDirectory(root.resolve("replica-2/data"));
     Directories.deleteDirectory(root.resolve("replica-3/data"));
     runBlock("mixvote restore");
@@ -82,7 +80,16 @@ final class RunbookDrill {
 
   void finishAfterResult() throws Exception {
     assertThat(runBlock("mixvote audit \"$REPLICA_URL\"")).contains("is verified");
+    assertThat(runBlock("archive-of-backup")).contains("Every file matches its hash");
+    killReplicas();
+    assertThat(runBlock("mixvote archive data")).contains("is verified");
     assertThat(remainingBlocks).as("blocks of the runbook that were not run").isEmpty();
+  }
+
+  private void killReplicas() {
+    for (int index = 0; index < 4; index++) {
+      guide.killServer("replica-" + index);
+    }
   }
 
   private CommandResult waitForStatus(String pattern) throws Exception {

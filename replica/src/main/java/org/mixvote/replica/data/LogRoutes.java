@@ -14,7 +14,6 @@ import org.mixvote.tlog.LogReader;
 import org.mixvote.tlog.LogSegment;
 import org.mixvote.tlog.checkpoint.CertifiedCheckpoint;
 import org.mixvote.tlog.merkle.PrefixProof;
-import org.mixvote.tlog.tile.EntryBundle;
 import org.mixvote.tlog.tile.Tile;
 import org.mixvote.transport.http.CompressedDocument;
 import org.mixvote.transport.http.HttpStatusException;
@@ -72,16 +71,10 @@ final class LogRoutes {
 
   private Response serveTile(Request request) {
     String path = "tile/" + request.getPathParameter("path");
-    Tile tile = Tile.parsePath(path);
-    if (!tile.isWithin(getCertifiedSize())) {
+    if (!Tile.parsePath(path).isWithin(getCertifiedSize())) {
       throw StaticResponses.createNotFound(path);
     }
-    return StaticResponses.requireRevalidation(
-        Response.ofBytes(
-            path.equals(tile.getBundlePath())
-                ? EntryBundle.encodeEntries(
-                    log.readEntries(tile.getStartIndex(), tile.getEndIndex()))
-                : Tile.encodeHashes(tile.readHashes(log))));
+    return StaticResponses.requireRevalidation(Response.ofBytes(log.readTile(path)));
   }
 
   private Response servePrefixProof(Request request) {
