@@ -300,12 +300,14 @@ tests:
       - *up
       - *ready
       - {series: 'mixvote_cascade_trustees{status="excluded"}', values: 1+0x60}
+      - {series: 'mixvote_refused_node_connections_total{kind="key_quota"}', values: 0+1x60}
       - {series: 'mixvote_peer_invalid_entries_total{peer="1"}', values: 0+1x60}
     promql_expr_test:
       - expr: *firing
         eval_time: 10m
         exp_samples:
           - *heartbeat
+          - {labels: '{alertname="MixvoteConnectionQuotaExceeded", severity="warning"}', value: 1}
           - {labels: '{alertname="MixvoteTrusteeExcluded", severity="warning"}', value: 1}
           - {labels: '{alertname="MixvotePeerForwardsInvalidEntries", severity="warning", peer="1"}', value: 1}
   - name: an expired certificate with a refused renewal

@@ -149,6 +149,12 @@ groups:
         annotations:
           summary: Replica {{ $labels.peer }} forwards entries that can never be valid.
           runbook: docs/runbook.md#a-trustee-cheats
+      - alert: MixvoteConnectionQuotaExceeded
+        expr: increase(mixvote_refused_node_connections_total{kind="key_quota"}[5m]) > 0
+        labels: {severity: warning}
+        annotations:
+          summary: A trustee opens more connections than its quota allows.
+          runbook: docs/runbook.md#a-trustee-cheats
       - alert: MixvoteClockBehind
         expr: mixvote_clock_offset_seconds < -2
         for: 1m
