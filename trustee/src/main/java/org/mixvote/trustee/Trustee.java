@@ -70,7 +70,9 @@ public final class Trustee implements AutoCloseable {
     this.guard = new CheckpointGuard(board, directory, views);
     this.pipeline =
         new CascadePipeline(
-            options.manifest(), board, Optional.of(options.directory().resolve("cache")));
+            options.manifest(),
+            board,
+            Optional.of(TrusteeDirectory.getCacheDirectory(options.directory())));
   }
 
   /** Locks the data directory and starts following {@code board}, which may still be offline. */

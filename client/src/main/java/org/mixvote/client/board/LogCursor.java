@@ -24,16 +24,17 @@ final class LogCursor {
   private final LogIdentity identity;
   private final Duration hedgeDelay;
 
-  /** Replaced and never mutated, because outrun requests may still read it. */
-  private MerkleFrontier frontier = new MerkleFrontier();
+  private LogPosition position;
 
-  /** A certified checkpoint whose log starts with the entries under {@code frontier}. */
-  private Optional<CertifiedCheckpoint> checkpoint = Optional.empty();
-
-  LogCursor(BoardSource source, LogIdentity identity, Duration hedgeDelay) {
+  LogCursor(BoardSource source, LogIdentity identity, Duration hedgeDelay, LogPosition start) {
+    this.position = start;
     this.source = source;
     this.identity = identity;
     this.hedgeDelay = hedgeDelay;
+  }
+
+  LogPosition getPosition() {
+    return position;
   }
 
   /**
@@ -43,21 +44,22 @@ final class LogCursor {
    * @throws ForkException if a quorum certified a log that does not extend those entries
    */
   Optional<CertifiedCheckpoint> readEntries(TiledLog.BatchConsumer consumer) throws IOException {
-    VerifiedSegment verified = fetchSegment(frontier, checkpoint);
+    VerifiedSegment verified = fetchSegment(position.frontier(), position.checkpoint());
     CertifiedCheckpoint target = verified.segment().checkpoint();
-    checkpoint = Optional.of(target);
-    frontier = verified.endFrontier();
+    position = new LogPosition(verified.endFrontier(), Optional.of(target));
     consumer.acceptEntries(verified.segment().entries());
-    if (target.getSize() - frontier.getSize() > MAXIMUM_SEGMENT_LAG) {
+    if (target.getSize() - position.frontier().getSize() > MAXIMUM_SEGMENT_LAG) {
       TiledLog.open(source, target)
           .scanEntries(
-              frontier.getSize(),
+              position.frontier().getSize(),
               entries -> {
-                frontier = extendFrontier(frontier, entries);
+                position =
+                    new LogPosition(
+                        extendFrontier(position.frontier(), entries), position.checkpoint());
                 consumer.acceptEntries(entries);
               });
     }
-    return target.getSize() == frontier.getSize() ? checkpoint : Optional.empty();
+    return position.checkpoint().filter(_ -> target.getSize() == position.frontier().getSize());
   }
 
   /** Asks another replica each time, so that none can hold this reader back with stale segments. */

@@ -2,12 +2,15 @@ package org.mixvote.client.board;
 
 import java.io.IOException;
 import java.io.InterruptedIOException;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import org.mixvote.election.manifest.Manifest;
 import org.mixvote.election.state.ElectionSnapshot;
 import org.mixvote.election.state.ElectionState;
+import org.mixvote.election.state.Phase;
 import org.mixvote.tlog.checkpoint.CertifiedCheckpoint;
 import org.mixvote.transport.Futures;
 import org.slf4j.Logger;
@@ -17,6 +20,7 @@ import org.slf4j.LoggerFactory;
 public final class LogFollower implements AutoCloseable {
   private static final Logger LOGGER = LoggerFactory.getLogger(LogFollower.class);
   private static final Duration RETRY_DELAY = Duration.ofSeconds(1);
+  private static final Duration SHUTDOWN_TIMEOUT = Duration.ofSeconds(5);
 
   /**
    * While polls are open, ballots accumulate for this long, because large batches verify faster.
@@ -32,20 +36,28 @@ public final class LogFollower implements AutoCloseable {
 
   private final BoardSource source;
   private final Manifest manifest;
+  private final VerifiedLogCache cache;
   private final Listener listener;
   private final Thread thread =
       Thread.ofPlatform().daemon().name("log-follower").unstarted(this::runUntilClosed);
   private final CompletableFuture<Void> termination = new CompletableFuture<>();
 
-  private LogFollower(BoardSource source, Manifest manifest, Listener listener) {
+  private LogFollower(
+      BoardSource source, Manifest manifest, Path cacheDirectory, Listener listener) {
+    this.cache = new VerifiedLogCache(cacheDirectory, manifest.getLogIdentity());
     this.source = source;
     this.manifest = manifest;
     this.listener = listener;
   }
 
-  /** Starts at the first entry, and retries for as long as the replicas are unavailable. */
-  public static LogFollower start(BoardSource source, Manifest manifest, Listener listener) {
-    LogFollower follower = new LogFollower(source, manifest, listener);
+  /**
+   * Resumes after the verified entries in {@code cacheDirectory}, and retries for as long as the
+   * replicas are unavailable. {@code listener} sees no state before they have proven that their log
+   * starts with those entries.
+   */
+  public static LogFollower start(
+      BoardSource source, Manifest manifest, Path cacheDirectory, Listener listener) {
+    LogFollower follower = new LogFollower(source, manifest, cacheDirectory, listener);
     follower.thread.start();
     return follower;
   }
@@ -55,10 +67,16 @@ public final class LogFollower implements AutoCloseable {
     return termination;
   }
 
+  /** Waits for the thread, so that the caller can hand the cache directory to another process. */
   @Override
   public void close() {
     termination.complete(null);
     thread.interrupt();
+    try {
+      thread.join(SHUTDOWN_TIMEOUT);
+    } catch (InterruptedException _) {
+      Thread.currentThread().interrupt();
+    }
   }
 
   private void runUntilClosed() {
@@ -74,20 +92,43 @@ public final class LogFollower implements AutoCloseable {
         new ElectionState(manifest, retryUntilAvailable(board -> board.readRoll(manifest)));
     // An honest replica answers within one tick interval.
     Duration hedgeDelay = Duration.ofMillis(manifest.getTimeouts().tickIntervalMs() * 3 / 2);
-    LogCursor cursor = new LogCursor(source, manifest.getLogIdentity(), hedgeDelay);
-    long ballotCount = 0;
+    LogCursor cursor =
+        new LogCursor(source, manifest.getLogIdentity(), hedgeDelay, replayCache(state));
+    TiledLog.BatchConsumer verification =
+        entries -> {
+          state.verifyAndApply(entries);
+          cache.appendEntries(entries, cursor.getPosition());
+        };
+    Phase flushedPhase = state.getSnapshot().getPhase();
+    long ballotCount = state.getSnapshot().turnout().ballotCount();
     while (!termination.isDone()) {
       Optional<CertifiedCheckpoint> checkpoint =
-          retryUntilAvailable(_ -> cursor.readEntries(state::verifyAndApply));
+          retryUntilAvailable(_ -> cursor.readEntries(verification));
       if (checkpoint.isPresent()) {
         ElectionSnapshot snapshot = state.getSnapshot();
         listener.acceptState(snapshot, checkpoint.get());
+        if (snapshot.getPhase() != flushedPhase) {
+          cache.flushEntries(cursor.getPosition());
+          flushedPhase = snapshot.getPhase();
+        }
         if (snapshot.turnout().ballotCount() > ballotCount && isFarFromClose(snapshot)) {
           Futures.sleep(Duration.ofMillis(CASTING_INTERVAL_MILLIS));
         }
         ballotCount = snapshot.turnout().ballotCount();
       }
     }
+  }
+
+  private LogPosition replayCache(ElectionState state) throws InterruptedIOException {
+    long startNanos = System.nanoTime();
+    LogPosition position = cache.replayEntries(state::replayVerifiedEntries);
+    if (position.frontier().getSize() > 0) {
+      LOGGER.info(
+          "replayed {} verified log entries from the disk in {} ms",
+          position.frontier().getSize(),
+          TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - startNanos));
+    }
+    return position;
   }
 
   /** The board's time is up to one tick old, and the previous pause has made it older still. */

@@ -22,6 +22,9 @@ record ResourceChecks(Role role, int rollSize, int trusteeCount) {
   /** The roll, a ballot and a revote, with their indexes. */
   private static final long LOG_BYTES_PER_VOTER = 1000;
 
+  /** A ballot and a revote. */
+  private static final long CACHED_LOG_BYTES_PER_VOTER = 540;
+
   private static final long CACHED_POINT_BYTE_COUNT = 64;
   private static final double MAXIMUM_SYNC_MILLIS = 10;
   private static final int FULL_VECTOR_BIT_COUNT = 512;
@@ -59,7 +62,7 @@ record ResourceChecks(Role role, int rollSize, int trusteeCount) {
   private long estimateDiskByteCount() {
     long byteCount = GIBIBYTE + CACHED_POINT_BYTE_COUNT * rollSize * (trusteeCount + 1);
     if (role == Role.MIXER) {
-      return byteCount;
+      return byteCount + CACHED_LOG_BYTES_PER_VOTER * rollSize;
     }
     for (RecordLayout layout : RecordLayout.values()) {
       long blobCount = layout == RecordLayout.PLAINTEXTS ? 1 : trusteeCount;

@@ -11,6 +11,7 @@ import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.BiConsumer;
 import java.util.function.Function;
 import org.junit.jupiter.api.Test;
@@ -20,6 +21,7 @@ import org.mixvote.client.board.BoardSource;
 import org.mixvote.client.board.LogFollower;
 import org.mixvote.election.state.ElectionSnapshot;
 import org.mixvote.election.state.InvalidLogException;
+import org.mixvote.election.testing.ElectionDriver;
 import org.mixvote.election.testing.TestElection;
 import org.mixvote.tlog.BoardPaths;
 import org.mixvote.tlog.LogIdentity;
@@ -98,13 +100,49 @@ class FollowerTest {
                 directory,
                 (_, router) -> router.addGet(SEGMENT_ROUTE, DataCluster.MOCK_LIMIT, equivocator));
         LogFollower follower = startFollower(cluster.openPublicSource(0))) {
-      assertThatThrownBy(() -> Futures.await(follower.getTermination()))
-          .isInstanceOfSatisfying(
-              ForkException.class,
-              fork ->
-                  assertThat(List.of(fork.getFirst(), fork.getSecond()))
-                      .containsExactly(first, forked));
+      assertFork(follower, first, forked);
       assertThat(snapshots).extracting(ElectionSnapshot::logSize).containsExactly(5L);
+    }
+  }
+
+  @Test
+  void restartResumesAfterTheCachedEntriesAndDetectsAForkOfThem() throws Exception {
+    ElectionDriver driver = new ElectionDriver(ELECTION);
+    driver.openPolls();
+    driver.castBallot(0, 1);
+    long cachedSize = driver.getLog().size();
+    MemoryLog firstLog = new MemoryLog(ELECTION);
+    CertifiedCheckpoint first = firstLog.appendEntries(driver.getLog());
+    AtomicReference<MemoryLog> servedLog = new AtomicReference<>(firstLog);
+    BlockingQueue<Long> startIndexes = new LinkedBlockingQueue<>();
+    BiConsumer<Integer, Router> mocks =
+        (index, router) ->
+            router.addGet(
+                SEGMENT_ROUTE,
+                DataCluster.MOCK_LIMIT,
+                request -> {
+                  if (index == 1) {
+                    startIndexes.add(request.getLongQueryParameter("start", 0));
+                  }
+                  return serveSegment(readSegment(servedLog.get(), request));
+                });
+    try (DataCluster cluster = new DataCluster(ELECTION, directory, mocks)) {
+      try (LogFollower _ = startFollower(cluster.openPublicSource(0))) {
+        assertThat(snapshots.take().turnout().ballotCount()).isOne();
+      }
+      firstLog.appendEntries(List.of(driver.castBallot(1, 1).toEntry()));
+      try (LogFollower _ = startFollower(cluster.openPublicSource(1))) {
+        assertThat(snapshots.take().turnout().ballotCount()).isEqualTo(2);
+      }
+      assertThat(startIndexes.peek()).isEqualTo(cachedSize);
+
+      CertifiedCheckpoint forked = otherLog.appendEntries(MemoryLog.createTicks(0, cachedSize + 1));
+      servedLog.set(otherLog);
+
+      try (LogFollower follower = startFollower(cluster.openPublicSource(2))) {
+        assertFork(follower, first, forked);
+      }
+      assertThat(snapshots).isEmpty();
     }
   }
 
@@ -164,9 +202,22 @@ class FollowerTest {
     }
   }
 
+  private static void assertFork(
+      LogFollower follower, CertifiedCheckpoint first, CertifiedCheckpoint second) {
+    assertThatThrownBy(() -> Futures.await(follower.getTermination()))
+        .isInstanceOfSatisfying(
+            ForkException.class,
+            fork ->
+                assertThat(List.of(fork.getFirst(), fork.getSecond()))
+                    .containsExactly(first, second));
+  }
+
   private LogFollower startFollower(BoardSource source) {
     return LogFollower.start(
-        source, ELECTION.getManifest(), (snapshot, _) -> snapshots.add(snapshot));
+        source,
+        ELECTION.getManifest(),
+        directory.resolve("cache"),
+        (snapshot, _) -> snapshots.add(snapshot));
   }
 
   /** Serves genuine proofs and a genuine checkpoint around other entries. */

@@ -5,6 +5,7 @@ import java.io.IOException;
 import java.time.Clock;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import org.mixvote.client.board.LogFollower;
 import org.mixvote.common.VerificationException;
 import org.mixvote.transport.Futures;
 import org.mixvote.transport.VertxFactory;
@@ -82,6 +83,8 @@ public final class Mixer implements AutoCloseable {
       resources.addResource(board);
       Trustee trustee = TrusteeNode.startTrustee(vertx, configuration.addresses(), options, board);
       resources.addResource(trustee);
+      LogFollower follower = board.startFollower(configuration.dataDirectory());
+      resources.addResource(follower);
       NodeMonitor monitor =
           new NodeMonitor(
               vertx,
@@ -95,6 +98,7 @@ public final class Mixer implements AutoCloseable {
       monitor.addReportRoute(router);
       relay.addRoutes(router, decorator.relay());
       CheckpointRoute.addRoute(router, configuration.manifest(), trustee);
+
       HttpListener listener =
           TrusteeNode.startNodeListener(
               vertx,
@@ -104,7 +108,7 @@ public final class Mixer implements AutoCloseable {
               router);
       monitor.startMonitoring(
           trustee, configuration.dataDirectory(), new ListenerMetrics(listener));
-      board
+      follower
           .getTermination()
           .exceptionally(
               failure -> {

@@ -2,6 +2,7 @@ package org.mixvote.trustee.mixer;
 
 import io.vertx.core.Vertx;
 import java.io.IOException;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import org.mixvote.client.board.BoardConnection;
@@ -21,6 +22,7 @@ import org.mixvote.trustee.board.TrusteeBoard;
 import org.mixvote.trustee.board.ViewFeed;
 import org.mixvote.trustee.relay.Announcements;
 import org.mixvote.trustee.relay.BlobRelay;
+import org.mixvote.trustee.storage.TrusteeDirectory;
 
 /** The board as a mixer reaches it: through the replicas' node listeners, trusting none of them. */
 final class RemoteBoard implements TrusteeBoard, AutoCloseable {
@@ -30,7 +32,6 @@ final class RemoteBoard implements TrusteeBoard, AutoCloseable {
   private final ViewFeed views = new ViewFeed();
   private final BoardConnection connection;
   private final BlobRelay relay;
-  private final LogFollower follower;
 
   RemoteBoard(Vertx vertx, MixerConfiguration configuration, BlobRelay relay) {
     this.relay = relay;
@@ -43,19 +44,18 @@ final class RemoteBoard implements TrusteeBoard, AutoCloseable {
     connection =
         BoardConnection.connectNode(
             vertx, manifest, configuration.addresses(), key.getSigningKey());
-    follower =
-        LogFollower.start(
-            connection.getSource(),
-            manifest,
-            (snapshot, checkpoint) -> {
-              relay.recordSnapshot(snapshot);
-              views.publishView(new BoardView(snapshot, checkpoint));
-            });
   }
 
-  /** Returns a future that completes on close, and fails if the log forks or is invalid. */
-  CompletableFuture<Void> getTermination() {
-    return follower.getTermination();
+  /** Starts to supply views. The caller must hold the lock on {@code dataDirectory}. */
+  LogFollower startFollower(Path dataDirectory) {
+    return LogFollower.start(
+        connection.getSource(),
+        manifest,
+        TrusteeDirectory.getCacheDirectory(dataDirectory).resolve("log"),
+        (snapshot, checkpoint) -> {
+          relay.recordSnapshot(snapshot);
+          views.publishView(new BoardView(snapshot, checkpoint));
+        });
   }
 
   @Override
@@ -102,7 +102,7 @@ final class RemoteBoard implements TrusteeBoard, AutoCloseable {
 
   @Override
   public void close() {
-    follower.close();
+
     connection.close();
   }
 }

@@ -42,8 +42,9 @@ public final class CascadePipeline implements CascadeChecker {
   /**
    * Creates the pipeline of one log.
    *
-   * @param cacheDirectory stores the generators and verified commitments, 64 bytes for each roll
-   *     entry and trustee; its files are trusted, so only this node may be able to write there
+   * @param cacheDirectory stores which shuffles are valid, the generators and the verified
+   *     commitments, 64 bytes for each roll entry and trustee; its files are trusted, so only this
+   *     node may be able to write there
    */
   public CascadePipeline(Manifest manifest, BlobReader blobs, Optional<Path> cacheDirectory) {
     PointCache cache = cacheDirectory.<PointCache>map(DiskPointCache::new).orElse(PointCache.NONE);
@@ -51,7 +52,8 @@ public final class CascadePipeline implements CascadeChecker {
     this.plainVerifier = new CascadeVerifier(manifest, blobs, cache);
     this.commitments = new CommitmentCache(manifest, plainVerifier, cache);
     this.steps = new StepTable(blobs);
-    this.stepVerifier = new StepVerifier(plainVerifier, commitments, steps);
+    this.stepVerifier =
+        new StepVerifier(plainVerifier, commitments, steps, new ValidShuffleCache(cacheDirectory));
   }
 
   /** Returns the session, so that this node's prover shares its generators. */

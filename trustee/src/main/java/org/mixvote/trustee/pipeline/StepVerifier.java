@@ -32,6 +32,7 @@ final class StepVerifier {
   private final ShuffleSession session;
   private final CommitmentCache commitments;
   private final StepTable steps;
+  private final ValidShuffleCache validShuffles;
 
   /** Consecutive steps that are valid if {@link #deferredSums} have their expected values. */
   private final List<CascadeStep> deferredSteps = new ArrayList<>();
@@ -41,11 +42,16 @@ final class StepVerifier {
   /** Stays set until an invalid deferred step is found, so that no retry can drop the failure. */
   private boolean hasDeferralFailed;
 
-  StepVerifier(CascadeVerifier plainVerifier, CommitmentCache commitments, StepTable steps) {
+  StepVerifier(
+      CascadeVerifier plainVerifier,
+      CommitmentCache commitments,
+      StepTable steps,
+      ValidShuffleCache validShuffles) {
     this.plainVerifier = plainVerifier;
     this.session = plainVerifier.getSession();
     this.commitments = commitments;
     this.steps = steps;
+    this.validShuffles = validShuffles;
   }
 
   /** Decodes and hashes {@code output} as it arrives, concurrently with any sums, or throws. */
@@ -96,17 +102,13 @@ final class StepVerifier {
     if (!step.isOpen()) {
       return;
     }
-    if (hasDeferralFailed || !continuesDeferral(step)) {
-      checkDeferredSteps();
+    TrusteeId holder = step.getLease().holder();
+    if (validShuffles.isAcceptedAndValid(steps.getSnapshot(), holder)) {
+      step.recordFinding(Optional.empty());
+    } else {
+      computeOrDeferFinding(step, isDeferrable);
     }
-    // A malformed input is not a defect of this step, so it is decoded outside the check.
-    steps.getList(step.getLease().inputHash());
-    Optional<VerificationException> defect =
-        findDefect(() -> verifyOrDeferMerged(step, isDeferrable));
-    if (step.isOpen()) {
-      step.recordFinding(attributeDefect(step, defect));
-    }
-    commitments.releaseShrunkCommitment(step.getLease().holder());
+    commitments.releaseShrunkCommitment(holder);
     steps.releaseLists();
   }
 
@@ -115,6 +117,26 @@ final class StepVerifier {
     checkOrDeferStep(step, () -> false);
     if (step.getStatus() == StepStatus.DEFERRED) {
       checkDeferredSteps();
+    }
+  }
+
+  private void computeOrDeferFinding(CascadeStep step, BooleanSupplier isDeferrable) {
+    if (hasDeferralFailed || !continuesDeferral(step)) {
+      checkDeferredSteps();
+    }
+    // A malformed input is not a defect of this step, so it is decoded outside the check.
+    steps.getList(step.getLease().inputHash());
+    Optional<VerificationException> defect =
+        findDefect(() -> verifyOrDeferMerged(step, isDeferrable));
+    if (step.isOpen()) {
+      recordFinding(step, attributeDefect(step, defect));
+    }
+  }
+
+  private void recordFinding(CascadeStep step, Optional<VerificationException> defect) {
+    step.recordFinding(defect);
+    if (defect.isEmpty()) {
+      validShuffles.recordValidShuffle(steps.getSnapshot(), step.getLease().holder());
     }
   }
 
@@ -182,7 +204,7 @@ final class StepVerifier {
   }
 
   private void endDeferral(Map<CascadeStep, VerificationException> defects) {
-    deferredSteps.forEach(step -> step.recordFinding(Optional.ofNullable(defects.get(step))));
+    deferredSteps.forEach(step -> recordFinding(step, Optional.ofNullable(defects.get(step))));
     deferredSteps.clear();
     deferredSums = DeferredSums.NONE;
     hasDeferralFailed = false;

@@ -70,6 +70,11 @@ public final class TrusteeDirectory implements Closeable {
     }
   }
 
+  /** Returns where the trustee of {@code directory} keeps results that it can compute again. */
+  public static Path getCacheDirectory(Path directory) {
+    return directory.resolve("cache");
+  }
+
   /**
    * Durably binds {@code generation} and {@code inputHash} to each other.
    *

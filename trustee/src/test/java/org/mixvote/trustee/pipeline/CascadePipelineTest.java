@@ -157,6 +157,29 @@ class CascadePipelineTest extends PipelineFixture {
         .isInstanceOf(UncheckedIOException.class);
   }
 
+  @Test
+  void reusesOnlyValidAndFullyCheckedShufflesAfterRestart(@TempDir Path cacheDirectory) {
+    CascadePipeline original = new CascadePipeline(MANIFEST, trustees, Optional.of(cacheDirectory));
+    trustees.runHonestSteps(0, 2);
+    original.verifyOrDeferShuffles(driver.getSnapshot(), ofMixer(1));
+    trustees.acquireLease(ofMixer(2));
+    trustees.decideShuffle(trustees.createShuffle(PipelineFixture::swapPoints), true);
+    trustees.acquireLease(ofMixer(3));
+    ElectionSnapshot snapshot = driver.getSnapshot();
+    assertThat(original.verifyOrDeferShuffles(snapshot, ofMixer(2))).isEqualTo(StepStatus.DEFERRED);
+
+    // The invalid shuffle is deferred before the first restart, and checked before the second.
+    for (int restartCount = 0; restartCount < 2; restartCount++) {
+      openedBlobs.clear();
+      CascadePipeline restarted =
+          new CascadePipeline(MANIFEST, this::openBlob, Optional.of(cacheDirectory));
+      assertThat(restarted.verifyOrDeferShuffles(snapshot, ofMixer(1)))
+          .isEqualTo(StepStatus.CHECKED);
+      assertThat(openedBlobs).isEmpty();
+      assertThat(restarted.checkShuffle(snapshot, ofMixer(2))).isPresent();
+    }
+  }
+
   private record ObservedBlob(Blob blob, Runnable readListener) implements Blob {
     @Override
     public BlobDescriptor getDescriptor() {

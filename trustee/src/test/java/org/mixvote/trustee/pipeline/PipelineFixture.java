@@ -1,5 +1,6 @@
 package org.mixvote.trustee.pipeline;
 
+import java.io.IOException;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CopyOnWriteArrayList;
@@ -9,6 +10,7 @@ import org.mixvote.election.manifest.Manifest;
 import org.mixvote.election.testing.ElectionDriver;
 import org.mixvote.election.testing.TestElection;
 import org.mixvote.election.verification.ProvingTrustees;
+import org.mixvote.tlog.blob.Blob;
 import org.mixvote.tlog.blob.BlobReader;
 import org.mixvote.tlog.blob.BlobReference;
 
@@ -24,14 +26,12 @@ class PipelineFixture {
   final ProvingTrustees trustees = new ProvingTrustees(ELECTION, driver);
   final List<BlobReference> openedBlobs = new CopyOnWriteArrayList<>();
   volatile BlobReader blobs = trustees;
-  final CascadePipeline pipeline =
-      new CascadePipeline(
-          MANIFEST,
-          reference -> {
-            openedBlobs.add(reference);
-            return blobs.openBlob(reference);
-          },
-          Optional.empty());
+  final CascadePipeline pipeline = new CascadePipeline(MANIFEST, this::openBlob, Optional.empty());
+
+  Blob openBlob(BlobReference reference) throws IOException {
+    openedBlobs.add(reference);
+    return blobs.openBlob(reference);
+  }
 
   static CiphertextList swapPoints(CiphertextList input) {
     return new CiphertextList(input.second(), input.first());

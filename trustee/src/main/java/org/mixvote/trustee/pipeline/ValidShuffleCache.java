@@ -1,0 +1,64 @@
+package org.mixvote.trustee.pipeline;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Optional;
+import org.mixvote.common.ByteWriter;
+import org.mixvote.common.Hash;
+import org.mixvote.election.participant.TrusteeId;
+import org.mixvote.election.state.ElectionSnapshot;
+import org.mixvote.election.state.cascade.Cascade;
+import org.mixvote.election.state.cascade.CascadeStatus;
+import org.mixvote.election.verification.AuthorContexts;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Remembers across restarts which shuffles this trustee has found valid. Each is an empty file
+ * whose name hashes the statement and the proofs. A lost file costs only another verification.
+ */
+final class ValidShuffleCache {
+  private static final Logger LOGGER = LoggerFactory.getLogger(ValidShuffleCache.class);
+
+  private final Optional<Path> directory;
+
+  ValidShuffleCache(Optional<Path> directory) {
+    this.directory = directory;
+  }
+
+  /**
+   * A shuffle that the board has not accepted is verified again, which rules out a transient fault.
+   */
+  boolean isAcceptedAndValid(ElectionSnapshot snapshot, TrusteeId author) {
+    return snapshot.cascade().orElseThrow().getStatus(author) == CascadeStatus.ACCEPTED
+        && directory.isPresent()
+        && Files.exists(getFile(snapshot, author));
+  }
+
+  void recordValidShuffle(ElectionSnapshot snapshot, TrusteeId author) {
+    if (directory.isEmpty()) {
+      return;
+    }
+    Path file = getFile(snapshot, author);
+    try {
+      Files.createDirectories(directory.get());
+      Files.write(file, new byte[0]);
+    } catch (IOException exception) {
+      LOGGER.warn("Continuing without the cache file {}: {}", file, exception.toString());
+    }
+  }
+
+  private Path getFile(ElectionSnapshot snapshot, TrusteeId author) {
+    Cascade cascade = snapshot.cascade().orElseThrow();
+    Hash key =
+        ByteWriter.withLabel("mixvote/v1/valid-shuffle-cache")
+            .writeHash(AuthorContexts.computeContext(snapshot.manifest(), author))
+            .writeBytes(snapshot.getElectionKey().orElseThrow().toBytes())
+            .writeHash(snapshot.findCommitment(author).orElseThrow().entry().entryHash())
+            .writeHash(cascade.findKeepList(author).orElseThrow().reference().id())
+            .writeHash(cascade.findShuffle(author).orElseThrow().entry().entryHash())
+            .toHash();
+    return directory.orElseThrow().resolve(key.toHex() + ".valid");
+  }
+}
