@@ -20,6 +20,7 @@ A list of every shared resource, now in `docs/trustees.md`, showed more of the s
 | Downloads of an expired lease went on for three hedge delays, 7.5 s at the target | They end with the lease | `RelayTest`; not run |
 | A holder could announce an earlier, logged output, whose readers then waited for that holder | Refused; the holder uploads directly | `RelayTest`; not run |
 | The proof of a discarded early shuffle ran to its end, beside the real proof | Its thread is interrupted, and its loops start no more tasks | `ParallelismTest` covers the loops; new interface |
+| The next holder finished downloading a rejected output before it used its own lease | The early shuffle has its own thread | `DutyCaptureTest`; not run |
 | A mixer's checkpoint route had no quota for each trustee | 4 requests | None |
 
 **Left.** A holder that logs its shuffle but relays nothing still delays readers by three hedge delays, and then loads the replicas. A replica

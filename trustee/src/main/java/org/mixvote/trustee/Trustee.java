@@ -20,11 +20,13 @@ import org.mixvote.trustee.duty.CeremonyDuty;
 import org.mixvote.trustee.duty.DecryptionDuty;
 import org.mixvote.trustee.duty.DutyContext;
 import org.mixvote.trustee.duty.DutyRunner;
+import org.mixvote.trustee.duty.EarlyShuffleDuty;
 import org.mixvote.trustee.duty.FactorCache;
 import org.mixvote.trustee.duty.PrecomputationDuty;
 import org.mixvote.trustee.duty.PreparationDuty;
 import org.mixvote.trustee.duty.Publisher;
 import org.mixvote.trustee.duty.ReceptionDuty;
+import org.mixvote.trustee.duty.ShuffleCache;
 import org.mixvote.trustee.duty.ShuffleDuty;
 import org.mixvote.trustee.duty.VerificationDuty;
 import org.mixvote.trustee.pipeline.CascadePipeline;
@@ -184,6 +186,7 @@ public final class Trustee implements AutoCloseable {
 
   private Progress startDuties(DutyContext context) {
     FactorCache factorCache = new FactorCache(context);
+    ShuffleCache shuffleCache = new ShuffleCache(context, factorCache);
     PrecomputationDuty precomputation = new PrecomputationDuty(context, factorCache);
     VerificationDuty verification = new VerificationDuty(context, board);
     options.additionalDuties().apply(context).forEach(runner::startDuty);
@@ -192,7 +195,8 @@ public final class Trustee implements AutoCloseable {
     runner.startDuty("preparation", new PreparationDuty(context));
     runner.startDuty("verification", verification);
     runner.startDuty("reception", new ReceptionDuty(context, board));
-    runner.startDuty("shuffle", new ShuffleDuty(context, factorCache, board));
+    runner.startDuty("early-shuffle", new EarlyShuffleDuty(context, shuffleCache, board));
+    runner.startDuty("shuffle", new ShuffleDuty(context, factorCache, shuffleCache));
     runner.startDuty("decryption", new DecryptionDuty(context));
     runner.startDuty("aggregate-shares", new AggregateShareDuty(context));
     runner.startDuty(

@@ -16,6 +16,7 @@ import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.UnaryOperator;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
+import org.mixvote.crypto.elgamal.CiphertextList;
 import org.mixvote.election.entry.ReadyMessage;
 import org.mixvote.election.entry.ShuffleMessage;
 import org.mixvote.election.participant.Address;
@@ -23,6 +24,7 @@ import org.mixvote.election.participant.AddressBook;
 import org.mixvote.election.participant.MixerAddresses;
 import org.mixvote.election.participant.ReplicaAddresses;
 import org.mixvote.election.participant.TrusteeId;
+import org.mixvote.election.state.cascade.CascadeStatus;
 import org.mixvote.election.testing.ElectionDriver;
 import org.mixvote.math.Point;
 import org.mixvote.tlog.blob.Blob;
@@ -40,8 +42,8 @@ import org.mixvote.trustee.relay.BlobRelay;
 import org.mixvote.trustee.relay.RelayStorage;
 
 /**
- * A lease holder announces an output to the real relay of the next holder, and serves no chunk. A
- * read of that output from the board never ends, as if a colluding replica delayed its responses.
+ * The next holder's read of its predecessor's output from the board never ends, as if a colluding
+ * replica delayed its responses.
  */
 class DutyCaptureTest extends TrusteeFixture {
   private static final TrusteeId ATTACKER = MIXERS.get(0);
@@ -69,14 +71,7 @@ class DutyCaptureTest extends TrusteeFixture {
       Interceptor victim = getInterceptor(VICTIM);
       victim.relay = Optional.of(relay);
       victim.readerDecorator = replicas -> reference -> openBlob(reference, relay, replicas);
-      MIXERS.forEach(mixer -> getInterceptor(mixer).isWithheld = ReadyMessage.class::isInstance);
-      getInterceptor(ATTACKER).isWithheld = ShuffleMessage.class::isInstance;
-      startTrusteesExcept();
-      runVoting();
-      waitUntil(() -> getCascade().getLease().isPresent());
-      victim.isWithheld = _ -> false;
-      waitUntil(() -> getCascade().predictNextHolder().isPresent());
-      awaitNextViews();
+      queueVictimAfterAttacker();
 
       var _ =
           victimEndpoint.post(
@@ -91,6 +86,40 @@ class DutyCaptureTest extends TrusteeFixture {
       assertThat(isDecoyReadFromBoard).isFalse();
       assertThat(getCascade().findShuffle(VICTIM).orElseThrow().getMessage().attempt()).isOne();
     }
+  }
+
+  @Test
+  void nextHolderShufflesWhileItStillReadsARejectedOutput() throws Exception {
+    getInterceptor(ATTACKER).inputFault = list -> new CiphertextList(list.second(), list.first());
+    AtomicBoolean isReadStarted = new AtomicBoolean();
+    getInterceptor(VICTIM).readerDecorator =
+        replicas ->
+            reference -> {
+              if (reference.recordCount() != 2 * BALLOT_COUNT) {
+                return replicas.openBlob(reference);
+              }
+              isReadStarted.set(true);
+              return Futures.await(new CompletableFuture<>());
+            };
+    queueVictimAfterAttacker();
+    REPLICAS.forEach(replica -> getInterceptor(replica).isWithheld = _ -> !isReadStarted.get());
+
+    getInterceptor(ATTACKER).isWithheld = _ -> false;
+    waitUntil(() -> getCascade().getStatus(VICTIM) == CascadeStatus.ACCEPTED);
+
+    assertThat(getCascade().getStatus(ATTACKER)).isEqualTo(CascadeStatus.EXCLUDED);
+  }
+
+  /** Grants the attacker a lease, under which it withholds its entry. */
+  private void queueVictimAfterAttacker() throws Exception {
+    MIXERS.forEach(mixer -> getInterceptor(mixer).isWithheld = ReadyMessage.class::isInstance);
+    getInterceptor(ATTACKER).isWithheld = ShuffleMessage.class::isInstance;
+    startTrusteesExcept();
+    runVoting();
+    waitUntil(() -> getCascade().getLease().isPresent());
+    getInterceptor(VICTIM).isWithheld = _ -> false;
+    waitUntil(() -> getCascade().predictNextHolder().isPresent());
+    awaitNextViews();
   }
 
   private Blob openBlob(BlobReference reference, BlobRelay relay, BlobReader replicas)

@@ -1,12 +1,14 @@
 package org.mixvote.trustee.duty;
 
 import java.io.IOException;
+import java.util.Optional;
 import java.util.function.Supplier;
 import org.mixvote.crypto.elgamal.CiphertextList;
 import org.mixvote.crypto.records.RecordSource;
 import org.mixvote.election.participant.TrusteeId;
 import org.mixvote.election.state.ElectionSnapshot;
 import org.mixvote.election.state.Phase;
+import org.mixvote.election.state.cascade.Cascade;
 import org.mixvote.election.state.cascade.Lease;
 import org.mixvote.math.Parallelism;
 import org.mixvote.tlog.blob.StoredBlob;
@@ -30,6 +32,10 @@ public record DutyContext(
   /** Returns the newest certified state, for a duty that has been computing for a while. */
   public ElectionSnapshot getNewestSnapshot() {
     return views.findNewestView().orElseThrow().snapshot();
+  }
+
+  boolean isNextHolder(Cascade cascade) {
+    return cascade.predictNextHolder().equals(Optional.of(self));
   }
 
   AnnouncedShuffle openAnnouncedShuffle(Lease lease) {

@@ -172,7 +172,6 @@ public final class VerificationDuty implements Duty {
   /** The next mixer defers the sums over the current reply, and proves its own shuffle instead. */
   private boolean isNextMixer() {
     Cascade cascade = context.getNewestSnapshot().cascade().orElseThrow();
-    return context.self().isMixer()
-        && cascade.predictNextHolder().equals(Optional.of(context.self()));
+    return context.self().isMixer() && context.isNextHolder(cascade);
   }
 }
