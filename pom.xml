@@ -21,6 +21,7 @@
     <module>transport</module>
     <module>board</module>
     <module>election</module>
+    <module>audit</module>
     <module>client</module>
     <module>trustee</module>
     <module>replica</module>

@@ -8,12 +8,12 @@
     <version>0.1.0</version>
   </parent>
   <artifactId>mixvote-client</artifactId>
-  <description>Board follower, blob transfer, casting, receipt check and audit</description>
+  <description>Board follower, blob transfer, casting, receipt check, archive and following audit</description>
 
   <dependencies>
     <dependency>
       <groupId>org.mixvote</groupId>
-      <artifactId>mixvote-election</artifactId>
+      <artifactId>mixvote-audit</artifactId>
       <version>${project.version}</version>
     </dependency>
     <dependency>

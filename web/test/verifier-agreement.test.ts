@@ -1,5 +1,6 @@
 import assert from "node:assert/strict";
 import { test } from "node:test";
+import { formatReport } from "../src/verifier/report";
 import { listSampleNames, loadSample, verifySample } from "./verifier/samples";
 
 const PROOF_CHECK = /\b(ballot|dkg|commitment|posc|shuffle|ccpos)\.[a-z_]+(?=:)/;
@@ -28,6 +29,8 @@ for (const name of listSampleNames()) {
     assert.equal(broken_rule, extractReason(expected.failure).check);
     assert.equal(log_index?.toString(), extractReason(expected.failure).logIndex);
     assert.equal(report.verified, expected.verified);
+    assert.deepEqual(JSON.parse(JSON.stringify(report)).facts, expected.facts);
+    assert.ok(formatReport(report).includes(expected.fact_lines.join("\n")), formatReport(report));
     assert.equal(report.outcome, expected.outcome ?? "unverified");
     assert.equal(report.counted_ballot_count, expected.tally?.counted_ballot_count ?? 0);
     assert.equal(report.invalid_ballot_count, expected.tally?.invalid_ballot_count ?? 0);

@@ -1,6 +1,8 @@
 /** The result of a run, with the JSON keys of `mixvote audit`. */
 import { VerificationError } from "../protocol/encoding";
 import type { Role } from "./election";
+import type { Facts } from "./facts/recorder";
+import { formatFacts } from "./facts/text";
 import { EntryError } from "./failure";
 import type { ElectionState } from "./state/election-state";
 import type { Totals } from "./state/trustee-entry";
@@ -25,6 +27,7 @@ export interface Report {
   accepted_shuffles: { role: Role; index: number }[];
   cheating_mixer_indexes: number[];
   misconduct: string[];
+  facts?: Facts;
   checks: CheckResult[];
   receipt_status?: ReceiptStatus;
 }
@@ -69,6 +72,7 @@ export function buildSuccessReport(
   checks: CheckResult[],
   state: ElectionState,
   misconduct: Misconduct[],
+  facts: Facts,
   totals?: Totals,
 ): Report {
   return {
@@ -89,6 +93,7 @@ export function buildSuccessReport(
         ({ author, logIndex, check, detail }) =>
           `${author.name}: log entry ${logIndex}: ${check}: ${detail}`,
       ),
+    facts,
     checks,
   };
 }
@@ -97,6 +102,7 @@ export function formatReport(report: Report): string {
   const lines = report.checks.map(
     ({ name, passed, detail }) => `${passed ? "ok    " : "FAILED"} ${name}: ${detail}`,
   );
+  if (report.facts) lines.push("", ...formatFacts(report.facts), "");
   for (const [id, { choices, blank }] of Object.entries(report.tally)) {
     const totals = [...Object.entries(choices), ["(blank)", blank]].map((total) => total.join(" "));
     lines.push(`Question ${id}: ${totals.join(", ")}`);

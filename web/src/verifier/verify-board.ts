@@ -7,6 +7,7 @@ import { type BlobReference, readBlob } from "./board/blobs";
 import type { BoardSource } from "./board/source";
 import { TiledLog } from "./board/tiled-log";
 import { type Election, verifyManifest } from "./election";
+import { FactsRecorder } from "./facts/recorder";
 import { parseTextFile } from "./failure";
 import { MAXIMUM_ROLL_SIZE } from "./limits";
 import { tryDecompressPoint } from "./math/points";
@@ -111,6 +112,7 @@ async function runSteps(request: VerificationRequest, runStep: StepRunner) {
     ({ log: { size } }) => `a quorum of replicas signed a log of ${size} entries`,
   );
   const state = new ElectionState(election, roll);
+  const recorder = new FactsRecorder(state, roll);
   const misconduct = new Map<number, Misconduct>();
   const context: TranscriptContext = {
     ...request,
@@ -121,7 +123,7 @@ async function runSteps(request: VerificationRequest, runStep: StepRunner) {
   };
   await runStep(
     "log",
-    () => replayLog(context, log),
+    () => replayLog(context, log, recorder),
     (ballotCount) => `every entry is valid, including ${ballotCount} ballots`,
   );
   const { listFiles } = source;
@@ -147,6 +149,7 @@ async function runSteps(request: VerificationRequest, runStep: StepRunner) {
     () => requireOutcome(state, log.size),
     (outcome) => `the outcome is ${outcome}`,
   );
+  const facts = await recorder.buildFacts(log);
   const totals = await runStep(
     "result",
     async () => state.decryption && verifyCounting(context, state.decryption),
@@ -165,7 +168,7 @@ async function runSteps(request: VerificationRequest, runStep: StepRunner) {
           () => verifyReceipt(state, log, receipt),
           (status) => `the receipt's ballot has the status ${status}`,
         );
-  return { state, misconduct: [...misconduct.values()], totals, receiptStatus };
+  return { state, misconduct: [...misconduct.values()], facts, totals, receiptStatus };
 }
 
 /** Stops at the first step that fails, whether from the board's data or from a local fault. */
@@ -173,7 +176,7 @@ export async function verifyBoard(request: VerificationRequest): Promise<Report>
   const checks: CheckResult[] = [];
   let currentStepName = "";
   try {
-    const { state, misconduct, totals, receiptStatus } = await runSteps(
+    const { state, misconduct, facts, totals, receiptStatus } = await runSteps(
       request,
       async (name, verify, describeResult) => {
         currentStepName = name;
@@ -183,7 +186,7 @@ export async function verifyBoard(request: VerificationRequest): Promise<Report>
       },
     );
     return {
-      ...buildSuccessReport(checks, state, misconduct, totals),
+      ...buildSuccessReport(checks, state, misconduct, facts, totals),
       receipt_status: receiptStatus,
     };
   } catch (error) {

@@ -7,6 +7,8 @@ import { hex } from "../../src/protocol/encoding";
 import { openSource } from "../../src/verifier/board/source";
 import { TiledLog } from "../../src/verifier/board/tiled-log";
 import { verifyManifest } from "../../src/verifier/election";
+import type { Facts } from "../../src/verifier/facts/recorder";
+import type { CheckResult } from "../../src/verifier/report";
 import { CURRENT_THREAD_RUNNER, type TaskRunner } from "../../src/verifier/threads/tasks";
 import { type VerificationRequest, verifyBoard } from "../../src/verifier/verify-board";
 
@@ -24,6 +26,9 @@ export interface AuditVerdict {
   };
   accepted_shuffles: string[];
   misconduct: { trustee: string; check: string }[];
+  facts?: Facts;
+  fact_lines: string[];
+  checks: CheckResult[];
 }
 
 export interface Sample {

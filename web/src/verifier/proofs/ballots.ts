@@ -2,7 +2,12 @@
 import { ByteReader, computeHash, encodeLabel, requireCheck } from "../../protocol/encoding";
 import { type Failure, findFailure, runAsCheck } from "../failure";
 import { readPoint } from "../math/points";
-import { type Equation, requireEquation, requireEquations } from "./equations";
+import {
+  type Equation,
+  requireBatchAgreement,
+  requireEquation,
+  requireEquations,
+} from "./equations";
 import { buildSchnorrEquation, readSchnorrProof } from "./sigma";
 
 /** `ballot` is the 265 bytes after the entry's type and version. */
@@ -65,8 +70,12 @@ export function findInvalidBallot(batch: BallotBatch): BallotFailure | undefined
   );
   if (!batchFailure) return undefined;
   const middleIndex = Math.floor(ballots.length / 2);
-  return (
+  const failure =
     findInvalidBallot({ ...batch, ballots: ballots.slice(0, middleIndex) }) ??
-    findInvalidBallot({ ...batch, ballots: ballots.slice(middleIndex) })
+    findInvalidBallot({ ...batch, ballots: ballots.slice(middleIndex) });
+  requireBatchAgreement(
+    failure !== undefined,
+    `the ballots of the log entries ${ballots[0]!.logIndex} to ${ballots.at(-1)!.logIndex}`,
   );
+  return failure;
 }

@@ -4,6 +4,7 @@ import {
   computeHash,
   encodeLabel,
   equalBytes,
+  hex,
   requireCheck,
 } from "../../protocol/encoding";
 import { type Point, SCALAR_FIELD } from "../../protocol/group";
@@ -11,7 +12,12 @@ import type { Role } from "../election";
 import { type Failure, findFailure, runAsCheck } from "../failure";
 import { sumTerms, type Term, zipTerms } from "../math/multiplication";
 import { decodeCiphertexts, decodeRecords, decodeValue, readPoint } from "../math/points";
-import { areSatisfied, requireEquation, requireEquations } from "./equations";
+import {
+  areSatisfied,
+  requireBatchAgreement,
+  requireEquation,
+  requireEquations,
+} from "./equations";
 import { deriveExponents } from "./oracle";
 import { buildChaumPedersenEquations, readChaumPedersenProof } from "./sigma";
 
@@ -82,6 +88,12 @@ export function checkPlaintexts(input: PlaintextsInput): PlaintextsVerdict {
   const shareFailures = shares.map(({ equations }) =>
     areAllValid ? undefined : findFailure(() => requireEquations("aggregate.proof", equations)),
   );
+  if (!areAllValid) {
+    requireBatchAgreement(
+      shareFailures.some(Boolean),
+      `the aggregate shares for the entry ${hex.encode(input.claimHash)}`,
+    );
+  }
 
   const combination: Term[] = [];
   for (const [role, threshold] of Object.entries(input.thresholds)) {

@@ -39,6 +39,15 @@ export function areSatisfied(equations: Equation[]): boolean {
   return sumTerms([...scalars].map(([point, scalar]) => [scalar, point])).is0();
 }
 
+/** Fails if no single check explains the failed batch of `subject`. */
+export function requireBatchAgreement(hasSingleFailure: boolean, subject: string): void {
+  requireCheck(
+    hasSingleFailure,
+    "batch.disagreement",
+    `${subject} pass singly but fail as a batch; this program or machine is faulty`,
+  );
+}
+
 export function requireEquations(check: string, equations: Equation[]): void {
   requireCheck(areSatisfied(equations), check, "the verification equation does not hold");
 }

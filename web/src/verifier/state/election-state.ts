@@ -44,8 +44,8 @@ export class ElectionState {
   decryption?: Decryption;
   outcome?: "certified" | "too_few_ballots";
   private firstEntryHash?: string;
-  private readonly clock: Clock;
-  private readonly schedule: Schedule;
+  readonly clock: Clock;
+  readonly schedule: Schedule;
 
   constructor(
     readonly election: Election,

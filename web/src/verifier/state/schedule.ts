@@ -16,7 +16,7 @@ export class Schedule {
   closingTime: number;
   private rescheduleCount = 0;
   /** The time of the suspending tick, while polls are suspended. */
-  private suspendedTime?: number;
+  suspendedTime?: number;
   private windowEndUptime = 0;
   /** 0 without an embargo. */
   private embargoTime: number;

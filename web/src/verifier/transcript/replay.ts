@@ -1,5 +1,6 @@
 import { hex, requireCheck } from "../../protocol/encoding";
 import type { TiledLog } from "../board/tiled-log";
+import type { FactsRecorder } from "../facts/recorder";
 import { EntryError, type Failure, findFailure } from "../failure";
 import { MAXIMUM_LOGGED_BALLOT_COUNT } from "../limits";
 import { mapConcurrently } from "../threads/pipeline";
@@ -16,6 +17,7 @@ function createEntryError(logIndex: number, { check, detail }: Failure): EntryEr
 export async function replayLog(
   { state, runner, reportProgress, reportMisconduct }: TranscriptContext,
   log: TiledLog,
+  facts: FactsRecorder,
 ): Promise<number> {
   // Raised only after the proofs of all earlier ballots have passed.
   let stateError: EntryError | undefined;
@@ -28,6 +30,7 @@ export async function replayLog(
       );
       stateError = failure && createEntryError(logIndex, failure);
       if (stateError) break;
+      facts.recordEntry(entry, logIndex);
       reportProgress("log", logIndex + 1, log.size);
       if (unverifiedBallots.length === BALLOT_BATCH_SIZE) yield unverifiedBallots.splice(0);
     }

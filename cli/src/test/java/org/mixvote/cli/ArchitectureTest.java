@@ -27,7 +27,8 @@ class ArchitectureTest {
           entry("transport", List.of("tlog")),
           entry("board", List.of("transport")),
           entry("election", List.of("crypto", "tlog")),
-          entry("client", List.of("election", "transport")),
+          entry("audit", List.of("election")),
+          entry("client", List.of("audit", "transport")),
           entry("trustee", List.of("client")),
           entry("replica", List.of("board", "trustee")),
           entry("node", List.of("replica")),
@@ -105,6 +106,18 @@ class ArchitectureTest {
         .should()
         .dependOnClassesThat()
         .resideInAnyPackage("io.vertx..impl..", "io.vertx..internal..")
+        .check(SHIPPED_CLASSES);
+  }
+
+  @Test
+  void auditUsesNoNetworkSecretsOrScheduling() {
+    noClasses()
+        .that()
+        .resideInAnyPackage(toPackages(Stream.of("audit")))
+        .should()
+        .dependOnClassesThat()
+        .haveNameMatching(
+            "(java\\.net|io\\.vertx|.*\\.secret)\\..*|.*(KeyFile|SigningKey|Thread|Executor.*|Future)")
         .check(SHIPPED_CLASSES);
   }
 

@@ -9,7 +9,7 @@ import java.util.List;
 import java.util.stream.IntStream;
 import org.mixvote.administration.output.Language;
 import org.mixvote.administration.output.SpreadsheetCsv;
-import org.mixvote.client.audit.AuditedElection;
+import org.mixvote.audit.AuditedElection;
 import org.mixvote.common.Hash;
 import org.mixvote.election.manifest.Choice;
 import org.mixvote.election.manifest.LocalizedText;

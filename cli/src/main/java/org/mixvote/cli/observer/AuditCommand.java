@@ -6,13 +6,15 @@ import java.time.Duration;
 import java.util.Optional;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
+import org.mixvote.audit.AuditCheck;
+import org.mixvote.audit.facts.ElectionFacts;
+import org.mixvote.audit.facts.FactsText;
 import org.mixvote.cli.ElectionIdOption;
 import org.mixvote.cli.ExitStatus;
 import org.mixvote.cli.OutputOptions;
 import org.mixvote.cli.TallyText;
 import org.mixvote.cli.UsageException;
 import org.mixvote.client.audit.Audit;
-import org.mixvote.client.audit.AuditCheck;
 import org.mixvote.client.audit.AuditListener;
 import org.mixvote.client.audit.AuditOptions;
 import org.mixvote.client.audit.AuditSummary;
@@ -96,9 +98,11 @@ public final class AuditCommand implements Callable<Integer> {
           "%-6s %s: %s\n"
               .formatted(check.passed() ? "ok" : "FAILED", check.name(), check.detail()));
     }
-    if (!summary.verified()) {
+    ElectionFacts facts = summary.facts();
+    if (facts == null) {
       return text + "\nThe election is NOT verified.";
     }
+    text.append("\n").append(String.join("\n", FactsText.formatFacts(facts))).append("\n");
     summary.misconduct().forEach(finding -> text.append("Misconduct by %s\n".formatted(finding)));
     return "%s\nThe election is verified: %s, %s ballots counted (%s invalid).\n\n%s"
         .formatted(

@@ -7,9 +7,9 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
+import org.mixvote.audit.source.BoardCopy;
 import org.mixvote.cli.BoardOptions;
 import org.mixvote.cli.UsageException;
-import org.mixvote.client.board.BoardCopy;
 import org.mixvote.client.board.BoardSource;
 import org.mixvote.election.participant.AddressBook;
 import org.mixvote.node.directory.StoredBoardCopy;
@@ -73,7 +73,7 @@ public final class BoardLocations {
       if (!urls.isEmpty()) {
         Vertx vertx = VertxFactory.createVertx(1);
         resources.addResource(vertx::close);
-        copies.addAll(BoardCopy.openUrls(vertx, urls));
+        copies.addAll(BoardSource.openCopies(vertx, urls));
       }
       resources.addResource(() -> copies.forEach(BoardCopy::close));
       for (String location : locations) {

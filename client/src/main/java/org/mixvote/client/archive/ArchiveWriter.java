@@ -1,7 +1,7 @@
 package org.mixvote.client.archive;
 
 import static java.util.Objects.requireNonNull;
-import static org.mixvote.client.archive.ArchiveInventory.hasContent;
+import static org.mixvote.audit.archive.ArchiveInventory.hasContent;
 
 import java.io.IOException;
 import java.nio.file.Files;
@@ -12,8 +12,10 @@ import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Stream;
+import org.mixvote.audit.archive.ArchiveInventory;
+import org.mixvote.audit.archive.PartialTileFile;
+import org.mixvote.audit.source.TiledLog;
 import org.mixvote.client.board.BoardSource;
-import org.mixvote.client.board.TiledLog;
 import org.mixvote.common.DurableFiles;
 import org.mixvote.common.Hash;
 import org.mixvote.common.MalformedDataException;

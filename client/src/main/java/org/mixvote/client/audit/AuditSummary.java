@@ -4,6 +4,10 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
+import org.mixvote.audit.AuditCheck;
+import org.mixvote.audit.AuditReport;
+import org.mixvote.audit.AuditedElection;
+import org.mixvote.audit.facts.ElectionFacts;
 import org.mixvote.client.status.ElectionStatus.Node;
 import org.mixvote.election.participant.TrusteeId;
 import org.mixvote.election.result.NamedTally;
@@ -22,6 +26,7 @@ public record AuditSummary(
     List<Node> acceptedShuffles,
     List<Integer> cheatingMixerIndexes,
     List<String> misconduct,
+    @Nullable ElectionFacts facts,
     List<AuditCheck> checks) {
 
   public static AuditSummary from(AuditReport report) {
@@ -36,6 +41,7 @@ public record AuditSummary(
           List.of(),
           List.of(),
           List.of(),
+          null,
           report.checks());
     }
     AuditedElection election = report.election().get();
@@ -59,6 +65,7 @@ public record AuditSummary(
             .sorted()
             .toList(),
         misconduct.stream().map(finding -> finding.trustee() + ": " + finding.message()).toList(),
+        election.facts(),
         report.checks());
   }
 }

@@ -6,34 +6,29 @@ import java.io.InterruptedIOException;
 import java.net.URI;
 import java.nio.file.Path;
 import java.util.Arrays;
-import java.util.Collections;
-import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
-import java.util.Set;
+import org.mixvote.audit.source.BoardCopy;
+import org.mixvote.audit.source.BoardReader;
+import org.mixvote.audit.source.DirectoryCopy;
+import org.mixvote.audit.source.ItemLoader;
 import org.mixvote.common.ByteReader;
 import org.mixvote.common.Hash;
-import org.mixvote.election.manifest.Manifest;
-import org.mixvote.election.manifest.Roll;
 import org.mixvote.tlog.BoardPaths;
-import org.mixvote.tlog.LogIdentity;
 import org.mixvote.tlog.blob.Blob;
-import org.mixvote.tlog.blob.BlobDescriptor;
-import org.mixvote.tlog.blob.BlobReader;
 import org.mixvote.tlog.blob.BlobReference;
 import org.mixvote.tlog.checkpoint.CertifiedCheckpoint;
-import org.mixvote.tlog.checkpoint.CheckpointVerifier;
-import org.mixvote.tlog.checkpoint.ForkException;
 import org.mixvote.tlog.merkle.PrefixProof;
 import org.mixvote.transport.Futures;
 import org.mixvote.transport.http.HttpStatusException;
 
 /**
  * Reads a board from an archive directory, static mirrors or replicas, trusting none of them.
- * Blocking and thread-safe. If no copy has a resource intact, an IOException names each location.
+ * Blocking and thread-safe.
  */
-public final class BoardSource implements BlobReader, AutoCloseable {
+public final class BoardSource extends BoardReader implements AutoCloseable {
+  private static final int READ_AHEAD_ITEM_COUNT = 16;
   private static final int MAXIMUM_OVERLOAD_ATTEMPT_COUNT = 30;
   private static final int MAXIMUM_NETWORK_ATTEMPT_COUNT = 2;
 
@@ -64,7 +59,11 @@ public final class BoardSource implements BlobReader, AutoCloseable {
   }
 
   public static BoardSource openUrls(Vertx vertx, List<URI> urls) {
-    return fromCopies(BoardCopy.openUrls(vertx, urls));
+    return fromCopies(openCopies(vertx, urls));
+  }
+
+  public static List<BoardCopy> openCopies(Vertx vertx, List<URI> urls) {
+    return List.copyOf(HttpCopy.openUrls(vertx, urls));
   }
 
   public static BoardSource fromCopies(List<? extends BoardCopy> copies) {
@@ -92,39 +91,9 @@ public final class BoardSource implements BlobReader, AutoCloseable {
         copies, members, directory, Optional.of(new DirectoryCopy(cacheDirectory)), faultCount);
   }
 
-  /** Returns the archive directory, if this source is one. */
+  @Override
   public Optional<Path> getDirectory() {
     return directory;
-  }
-
-  public Manifest readManifest(Hash electionId) throws IOException {
-    return readResource(
-        BoardPaths.MANIFEST,
-        Manifest.MAXIMUM_BYTE_COUNT,
-        bytes -> Manifest.decode(bytes, electionId));
-  }
-
-  public Roll readRoll(Manifest manifest) throws IOException {
-    return Roll.of(openBlob(manifest.getRollReference()).readAllBytes());
-  }
-
-  /**
-   * Opens the log at the newest checkpoint that the copies offer.
-   *
-   * @throws ForkException if that log does not extend the checkpoint of another copy
-   */
-  public TiledLog openLog(LogIdentity identity) throws IOException {
-    CheckpointVerifier verifier = new CheckpointVerifier(identity);
-    List<CertifiedCheckpoint> checkpoints =
-        retryCall(pool -> pool.callAll(copy -> readCheckpoint(copy, verifier)));
-    TiledLog log =
-        TiledLog.open(
-            this,
-            Collections.max(checkpoints, Comparator.comparingLong(CertifiedCheckpoint::getSize)));
-    for (CertifiedCheckpoint checkpoint : Set.copyOf(checkpoints)) {
-      log.requirePrefix(checkpoint);
-    }
-    return log;
   }
 
   /**
@@ -150,25 +119,6 @@ public final class BoardSource implements BlobReader, AutoCloseable {
     return new PrefetchingBlob(readDescriptor(reference), this::readChunk);
   }
 
-  public BlobDescriptor readDescriptor(BlobReference reference) throws IOException {
-    return readResource(
-        BoardPaths.getDescriptorPath(reference.id()),
-        BlobDescriptor.MAXIMUM_BYTE_COUNT,
-        bytes -> BlobDescriptor.fromCopy(reference, bytes));
-  }
-
-  public byte[] readChunk(BlobDescriptor descriptor, int chunkIndex) throws IOException {
-    return readResource(
-        BoardPaths.getChunkPath(descriptor.getId(), chunkIndex),
-        descriptor.getChunkByteCount(chunkIndex),
-        bytes -> {
-          if (!descriptor.matchesChunk(chunkIndex, bytes)) {
-            throw new IOException("the chunk does not match its hash in the descriptor");
-          }
-          return bytes;
-        });
-  }
-
   @Override
   public void close() {
     members.forEach(BoardCopy::close);
@@ -178,7 +128,23 @@ public final class BoardSource implements BlobReader, AutoCloseable {
     return copies;
   }
 
-  <T> T readResource(String path, int maximumByteCount, BoardCopy.Decoder<T> decoder)
+  @Override
+  protected <T> T callAnyCopy(CopyCall<T> call) throws IOException {
+    return retryCall(pool -> pool.callFastest(call::callCopy));
+  }
+
+  @Override
+  protected <T> List<T> callAllCopies(CopyCall<T> call) throws IOException {
+    return retryCall(pool -> pool.callAll(call::callCopy));
+  }
+
+  @Override
+  protected <T> ItemLoader<T> addReadAhead(int itemCount, ItemLoader<T> loader) {
+    return new ReadAhead<>(itemCount, READ_AHEAD_ITEM_COUNT, loader)::readItem;
+  }
+
+  @Override
+  protected <T> T readResource(String path, int maximumByteCount, BoardCopy.Decoder<T> decoder)
       throws IOException {
     if (cache.isPresent()) {
       try {
@@ -187,11 +153,7 @@ public final class BoardSource implements BlobReader, AutoCloseable {
         // The cached file is missing or damaged.
       }
     }
-    return callFastestCopy(copy -> copy.readResource(path, maximumByteCount, decoder));
-  }
-
-  <T> T callFastestCopy(ServerPool.Call<BoardCopy, T> call) throws IOException {
-    return retryCall(pool -> pool.callFastest(call));
+    return super.readResource(path, maximumByteCount, decoder);
   }
 
   private <T> T retryCall(ServerPool.Call<ServerPool<BoardCopy>, T> call) throws IOException {
@@ -219,18 +181,5 @@ public final class BoardSource implements BlobReader, AutoCloseable {
                         && status.getRetryAfter().isPresent())
             .count()
         > faultCount;
-  }
-
-  private static CertifiedCheckpoint readCheckpoint(BoardCopy copy, CheckpointVerifier verifier)
-      throws IOException {
-    return copy.readResource(
-        BoardPaths.CHECKPOINT,
-        CertifiedCheckpoint.MAXIMUM_BYTE_COUNT,
-        bytes -> {
-          CertifiedCheckpoint checkpoint =
-              CertifiedCheckpoint.parseNote(verifier.getIdentity(), bytes);
-          verifier.verify(checkpoint);
-          return checkpoint;
-        });
   }
 }

@@ -6,6 +6,7 @@ import java.net.URI;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import org.mixvote.audit.source.BoardCopy;
 import org.mixvote.transport.Futures;
 import org.mixvote.transport.http.HttpEndpoint;
 import org.mixvote.transport.http.HttpStatusException;

@@ -4,6 +4,8 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
+import org.mixvote.audit.source.BoardCopy;
+import org.mixvote.audit.source.TiledLog;
 import org.mixvote.tlog.BoardPaths;
 import org.mixvote.tlog.LogIdentity;
 import org.mixvote.tlog.LogSegment;

@@ -7,6 +7,7 @@ import java.time.Duration;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import org.mixvote.audit.source.TiledLog;
 import org.mixvote.election.manifest.Manifest;
 import org.mixvote.election.state.ElectionSnapshot;
 import org.mixvote.election.state.ElectionState;

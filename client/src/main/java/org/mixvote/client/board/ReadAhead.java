@@ -7,6 +7,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
+import org.mixvote.audit.source.ItemLoader;
 import org.mixvote.transport.Futures;
 
 /** Loads numbered items, and starts loading those that follow each one requested. Thread-safe. */
@@ -14,18 +15,13 @@ final class ReadAhead<T> {
   /** Allows for several threads that each read a different range. */
   private static final int MAXIMUM_WINDOW_COUNT = 8;
 
-  @FunctionalInterface
-  interface Loader<T> {
-    T loadItem(int index) throws IOException;
-  }
-
   private final int itemCount;
   private final int windowSize;
-  private final Loader<T> loader;
+  private final ItemLoader<T> loader;
   private final BitSet requestedIndexes = new BitSet();
   private final Map<Integer, CompletableFuture<T>> unclaimedItems = new HashMap<>();
 
-  ReadAhead(int itemCount, int windowSize, Loader<T> loader) {
+  ReadAhead(int itemCount, int windowSize, ItemLoader<T> loader) {
     this.itemCount = itemCount;
     this.windowSize = windowSize;
     this.loader = loader;

@@ -2,8 +2,8 @@ package org.mixvote.client.receipt;
 
 import java.io.IOException;
 import java.util.Optional;
+import org.mixvote.audit.source.TiledLog;
 import org.mixvote.client.board.BoardSource;
-import org.mixvote.client.board.TiledLog;
 import org.mixvote.client.statement.CredentialStatement;
 import org.mixvote.client.voting.BallotReceipt;
 import org.mixvote.client.voting.CredentialView;

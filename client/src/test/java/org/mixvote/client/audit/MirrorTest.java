@@ -33,6 +33,8 @@ import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.mixvote.audit.AuditCheck;
+import org.mixvote.audit.AuditReport;
 import org.mixvote.client.archive.ArchiveWriter;
 import org.mixvote.client.board.BoardSource;
 import org.mixvote.election.verification.ProvingTrustees;

@@ -11,6 +11,11 @@ import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.mixvote.audit.AuditCheck;
+import org.mixvote.audit.AuditReport;
+import org.mixvote.audit.AuditedElection;
+import org.mixvote.audit.facts.ElectionFacts;
+import org.mixvote.audit.facts.FactsText;
 import org.mixvote.client.board.BoardSource;
 import org.mixvote.common.Directories;
 import org.mixvote.common.Hash;
@@ -37,7 +42,10 @@ class SampleArchivesTest {
       @Nullable Outcome outcome,
       @Nullable Tally tally,
       List<String> acceptedShuffles,
-      List<Finding> misconduct) {}
+      List<Finding> misconduct,
+      @Nullable ElectionFacts facts,
+      List<String> factLines,
+      List<AuditCheck> checks) {}
 
   @BeforeAll
   static void deleteEarlierArchives() throws IOException {
@@ -74,6 +82,7 @@ class SampleArchivesTest {
     AuditReport report =
         Audit.auditBoard(BoardSource.openDirectory(board), run.getElectionId(), (_, _, _) -> {});
     Optional<TranscriptReport> transcript = report.election().map(AuditedElection::transcript);
+    Optional<ElectionFacts> facts = report.election().map(AuditedElection::facts);
     Verdict verdict =
         new Verdict(
             1,
@@ -92,7 +101,10 @@ class SampleArchivesTest {
             transcript.stream()
                 .flatMap(found -> found.misconduct().stream())
                 .map(found -> new Finding(found.trustee().toString(), found.checkName()))
-                .toList());
+                .toList(),
+            facts.orElse(null),
+            facts.map(FactsText::formatFacts).orElse(List.of()),
+            report.checks());
     Files.write(board.resolveSibling("verdict.json"), Json.encodePretty(verdict));
     return verdict;
   }

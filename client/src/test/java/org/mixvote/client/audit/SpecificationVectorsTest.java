@@ -14,6 +14,8 @@ import java.util.Map;
 import java.util.TreeMap;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.mixvote.audit.AuditReport;
+import org.mixvote.audit.AuditedElection;
 import org.mixvote.client.board.BoardSource;
 import org.mixvote.common.Directories;
 import org.mixvote.common.Hash;

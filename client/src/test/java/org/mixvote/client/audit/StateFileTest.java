@@ -16,6 +16,8 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.mixvote.audit.AuditReport;
+import org.mixvote.audit.AuditState;
 import org.mixvote.client.board.BoardSource;
 import org.mixvote.common.Hash;
 import org.mixvote.tlog.BoardPaths;

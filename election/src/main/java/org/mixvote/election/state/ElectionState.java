@@ -6,11 +6,13 @@ import java.util.Optional;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 import org.mixvote.common.Hash;
 import org.mixvote.common.VerificationException;
 import org.mixvote.crypto.dkg.Complaint;
 import org.mixvote.election.entry.BallotEntry;
 import org.mixvote.election.entry.ComplaintMessage;
+import org.mixvote.election.entry.ElectionEntry;
 import org.mixvote.election.entry.TrusteeEntry;
 import org.mixvote.election.manifest.Manifest;
 import org.mixvote.election.manifest.Roll;
@@ -34,6 +36,7 @@ public final class ElectionState {
   private final BallotBox ballotBox;
   private final Fold fold;
   private volatile ElectionSnapshot snapshot;
+  private @Nullable EntryObserver observer;
 
   public ElectionState(Manifest manifest, Roll roll) {
     this(new EntryVerifier(manifest), roll);
@@ -57,6 +60,11 @@ public final class ElectionState {
     ballotBox = BallotBox.createEmpty(manifest, credentials);
     snapshot = ElectionSnapshot.createInitial(manifest);
     fold = new Fold(snapshot, ballotBox);
+  }
+
+  /** Passes each entry that is applied from now on to {@code observer}. */
+  public synchronized void setObserver(EntryObserver observer) {
+    this.observer = observer;
   }
 
   /** Returns the state after the last applied run of entries, without locking. */
@@ -185,6 +193,13 @@ public final class ElectionState {
         Optional<Rejection> rejection = fold.tryApply(entries.get(index));
         if (rejection.isPresent()) {
           throw new InvalidLogException(fold.toSnapshot().logSize(), rejection.get());
+        }
+        if (observer != null) {
+          observer.acceptEntry(
+              entries.get(index) instanceof DecodedEntry.OfElection(ElectionEntry entry, Hash _)
+                  ? Optional.of(entry)
+                  : Optional.empty(),
+              fold.toSnapshot());
         }
       }
     } finally {

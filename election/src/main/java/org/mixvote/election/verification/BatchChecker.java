@@ -10,6 +10,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.mixvote.common.Hash;
 import org.mixvote.common.VerificationException;
 import org.mixvote.crypto.elgamal.CiphertextList;
@@ -52,8 +53,9 @@ public final class BatchChecker implements CascadeChecker {
   /**
    * Verifies the accepted, unverified entries of at most {@code maximumTrusteeCount} trustees.
    *
-   * @return false if there are none, or if one is invalid. {@link
-   *     TranscriptVerifier#verifyVerdicts} tells these cases apart and names the defect
+   * @return false if there are none
+   * @throws VerificationException {@code verdict.disagreement} for an invalid entry, or {@code
+   *     batch.disagreement} if the batch fails although each entry passes by itself
    */
   public boolean verifyNextBatch(ElectionSnapshot snapshot, int maximumTrusteeCount) {
     List<Logged<ShuffleMessage>> newShuffles =
@@ -71,10 +73,23 @@ public final class BatchChecker implements CascadeChecker {
     if (batchCommitments.isEmpty() && batchShuffles.isEmpty()) {
       return false;
     }
-    return Defects.findDefect(
+    Optional<VerificationException> defect =
+        Defects.findDefect(
             "batch.encoding",
-            () -> validEntryHashes.addAll(verifyBatch(snapshot, batchCommitments, batchShuffles)))
-        .isEmpty();
+            () -> validEntryHashes.addAll(verifyBatch(snapshot, batchCommitments, batchShuffles)));
+    if (defect.isPresent()) {
+      TranscriptVerifier.verifyVerdicts(snapshot, this);
+      List<Long> logIndexes =
+          Stream.concat(batchCommitments.stream(), batchShuffles.stream())
+              .map(Logged::logIndex)
+              .sorted()
+              .toList();
+      throw new VerificationException(
+          "batch.disagreement",
+          "the proofs of the log entries %s pass singly but fail as a batch (%s); this program or machine is faulty"
+              .formatted(logIndexes, defect.get().getMessage()));
+    }
+    return true;
   }
 
   @Override
@@ -140,7 +155,8 @@ public final class BatchChecker implements CascadeChecker {
       entryHashes.addAll(List.of(commitmentHash, entry.entryHash()));
     }
     if (!batch.checkEquations()) {
-      throw new VerificationException("batch.equations", "an accepted proof is false");
+      throw new VerificationException(
+          "batch.equations", "the weighted sum of the equations is not the identity");
     }
     return entryHashes;
   }

@@ -1,6 +1,7 @@
 package org.mixvote.election.verification;
 
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
 import java.util.stream.Stream;
@@ -65,9 +66,13 @@ public final class TranscriptVerifier {
 
   /** {@code verdict.disagreement}: each decision on a commitment or shuffle so far is correct. */
   public void verifyVerdicts(ElectionSnapshot snapshot) {
+    verifyVerdicts(snapshot, cascadeChecker);
+  }
+
+  static void verifyVerdicts(ElectionSnapshot snapshot, CascadeChecker cascadeChecker) {
     listReviews(snapshot)
         .filter(review -> review.status() != ReviewStatus.PENDING)
-        .forEach(review -> checkReview(snapshot, review).requireAgreement());
+        .forEach(review -> checkReview(snapshot, cascadeChecker, review).requireAgreement());
   }
 
   /** {@code cascade.chain}: the accepted shuffles lead from the ballots to the sealed list. */
@@ -113,7 +118,7 @@ public final class TranscriptVerifier {
     }
     List<Misconduct> misconduct = new ArrayList<>(Misconduct.listInvalidDeals(snapshot));
     for (Review<?> review : listReviews(snapshot).toList()) {
-      ReviewFinding finding = checkReview(snapshot, review);
+      ReviewFinding finding = checkReview(snapshot, cascadeChecker, review);
       finding.requireAgreement();
       finding.listMisconduct().forEach(misconduct::add);
     }
@@ -154,7 +159,8 @@ public final class TranscriptVerifier {
     return misconduct;
   }
 
-  private ReviewFinding checkReview(ElectionSnapshot snapshot, Review<?> review) {
+  private static ReviewFinding checkReview(
+      ElectionSnapshot snapshot, CascadeChecker cascadeChecker, Review<?> review) {
     return new ReviewFinding(
         review,
         switch (review.subject()) {
@@ -163,11 +169,12 @@ public final class TranscriptVerifier {
         });
   }
 
-  /** Lists shuffles first: each then uses its commitment while that is still decompressed. */
+  /** Lists commitments first, so that a defect of one is not attributed to its shuffle. */
   private static Stream<Review<?>> listReviews(ElectionSnapshot snapshot) {
     return Stream.concat(
-        snapshot.cascade().stream().flatMap(cascade -> cascade.getShuffles().stream()),
-        snapshot.commitments().values().stream());
+        snapshot.commitments().values().stream()
+            .sorted(Comparator.comparingLong(review -> review.entry().logIndex())),
+        snapshot.cascade().stream().flatMap(cascade -> cascade.getShuffles().stream()));
   }
 
   private static void requireList(String description, Hash actualHash, Hash expectedHash) {

@@ -4,7 +4,7 @@ import java.util.ArrayList;
 import java.util.IntSummaryStatistics;
 import java.util.List;
 import java.util.stream.IntStream;
-import org.mixvote.client.audit.AuditReport;
+import org.mixvote.audit.AuditReport;
 import org.mixvote.client.audit.AuditSummary;
 import org.mixvote.client.receipt.ReceiptStatus;
 import org.mixvote.election.manifest.Manifest;

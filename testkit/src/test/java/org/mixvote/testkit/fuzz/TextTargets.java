@@ -134,7 +134,7 @@ final class TextTargets {
             Role.REPLICA,
             0,
             Map.of(NodeFile.KEY, "key.json")),
-        createJsonTarget("client.audit.AuditState", 1, HASH, "note", 1L, HASH, List.of(HASH)),
+        createJsonTarget("audit.AuditState", 1, HASH, "note", 1L, HASH, List.of(HASH)),
         createJsonTarget(
             "administration.registrar.RegistrarDirectory$SignedRollRecord", 1, HASH, HASH));
   }

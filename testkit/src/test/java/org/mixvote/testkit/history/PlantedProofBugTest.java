@@ -37,6 +37,9 @@ class PlantedProofBugTest {
     assertThat(report.required("promise_violations").findValuesAsText("check"))
         .containsOnly("invalid_shuffle_accepted", "tally_differs_from_votes");
     assertThat(report.toString()).contains("by mixer-0 (ccpos.second_points)");
+    assertThat(report.required("audit_verified").asBoolean()).isFalse();
+    assertThat(report + Files.readString(directory.resolve("progress.log")))
+        .contains("batch.disagreement");
   }
 
   @Test
@@ -54,16 +57,13 @@ class PlantedProofBugTest {
 
     assertThat(report.required("promise_violations").findValuesAsText("check"))
         .containsExactly("factors_reused");
+    assertThat(report.required("audit_verified").asBoolean()).isTrue();
   }
 
   private JsonNode runScenario(String faults) throws Exception {
     RecordedRuns.recordRun(
         directory, "{\"replica_count\": 1, \"mixer_count\": 2, \"faults\": [" + faults + "]}");
-    JsonNode report = new JsonMapper().readTree(directory.resolve("report.json").toFile());
-    assertThat(report.required("audit_verified").asBoolean())
-        .as("the audit misses the bug in %s", report)
-        .isTrue();
-    return report;
+    return new JsonMapper().readTree(directory.resolve("report.json").toFile());
   }
 
   private void plantBug(String className, String pattern, String replacement) throws IOException {

@@ -1,4 +1,4 @@
-package org.mixvote.client.board;
+package org.mixvote.audit.source;
 
 import java.io.IOException;
 import java.nio.file.Files;

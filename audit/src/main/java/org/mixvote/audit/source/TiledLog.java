@@ -1,4 +1,4 @@
-package org.mixvote.client.board;
+package org.mixvote.audit.source;
 
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -23,7 +23,6 @@ import org.mixvote.tlog.tile.Tile;
  * downwards before it is used, so a damaged one is named, or replaced from another copy.
  */
 public final class TiledLog {
-  private static final int READ_AHEAD_BUNDLE_COUNT = 16;
   private static final int BATCH_BYTE_COUNT = 4 << 20;
 
   /** Receives consecutive batches of authenticated entries. */
@@ -38,25 +37,24 @@ public final class TiledLog {
     void acceptBundle(Tile tile, List<byte[]> entries) throws IOException;
   }
 
-  private final BoardSource source;
+  private final BoardReader source;
   private final CertifiedCheckpoint checkpoint;
 
   /** The partial tiles, and those above level 0: one for every 65,536 entries. */
   private final Map<Tile, List<Hash>> cachedTiles;
 
   private TiledLog(
-      BoardSource source, CertifiedCheckpoint checkpoint, Map<Tile, List<Hash>> partialTiles) {
+      BoardReader source, CertifiedCheckpoint checkpoint, Map<Tile, List<Hash>> partialTiles) {
     this.source = source;
     this.checkpoint = checkpoint;
     this.cachedTiles = new ConcurrentHashMap<>(partialTiles);
   }
 
   /** Opens the log at {@code checkpoint}, whose signatures the caller has verified. */
-  static TiledLog open(BoardSource source, CertifiedCheckpoint checkpoint) throws IOException {
+  public static TiledLog open(BoardReader source, CertifiedCheckpoint checkpoint)
+      throws IOException {
     return new TiledLog(
-        source,
-        checkpoint,
-        source.callFastestCopy(copy -> PartialTiles.readTiles(copy, checkpoint)));
+        source, checkpoint, source.callAnyCopy(copy -> PartialTiles.readTiles(copy, checkpoint)));
   }
 
   public CertifiedCheckpoint getCheckpoint() {
@@ -86,11 +84,10 @@ public final class TiledLog {
   public void scanBundles(long firstBundleIndex, BundleConsumer consumer) throws IOException {
     long logSize = checkpoint.getSize();
     int bundleCount = Math.toIntExact(Tile.countTiles(0, logSize));
-    ReadAhead<List<byte[]>> bundles =
-        new ReadAhead<>(
-            bundleCount, READ_AHEAD_BUNDLE_COUNT, index -> readBundle(Tile.of(0, index, logSize)));
+    ItemLoader<List<byte[]>> bundles =
+        source.addReadAhead(bundleCount, index -> readBundle(Tile.of(0, index, logSize)));
     for (int index = Math.toIntExact(firstBundleIndex); index < bundleCount; index++) {
-      consumer.acceptBundle(Tile.of(0, index, logSize), bundles.readItem(index));
+      consumer.acceptBundle(Tile.of(0, index, logSize), bundles.loadItem(index));
     }
   }
 

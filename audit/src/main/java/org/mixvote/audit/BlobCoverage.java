@@ -1,4 +1,4 @@
-package org.mixvote.client.audit;
+package org.mixvote.audit;
 
 import static java.util.Objects.requireNonNull;
 
@@ -17,13 +17,15 @@ import org.mixvote.tlog.blob.BlobReference;
 /** Records which chunks have been read, so that an audit covers all of them in a single pass. */
 final class BlobCoverage implements BlobReader {
   private final BlobReader source;
+  private final ReadRetrier retrier;
   private final BiConsumer<Long, Long> progressListener;
   private final Map<BlobReference, BitSet> readChunks = new LinkedHashMap<>();
   private long totalChunkCount;
   private long readChunkCount;
 
-  BlobCoverage(BlobReader source, BiConsumer<Long, Long> progressListener) {
+  BlobCoverage(BlobReader source, ReadRetrier retrier, BiConsumer<Long, Long> progressListener) {
     this.source = source;
+    this.retrier = retrier;
     this.progressListener = progressListener;
   }
 
@@ -35,7 +37,7 @@ final class BlobCoverage implements BlobReader {
 
   @Override
   public Blob openBlob(BlobReference reference) throws IOException {
-    Blob blob = source.openBlob(reference);
+    Blob blob = retrier.retryRead(() -> source.openBlob(reference));
     return new Blob() {
       @Override
       public BlobDescriptor getDescriptor() {
@@ -44,7 +46,7 @@ final class BlobCoverage implements BlobReader {
 
       @Override
       public byte[] readChunk(int chunkIndex) throws IOException {
-        byte[] chunk = blob.readChunk(chunkIndex);
+        byte[] chunk = retrier.retryRead(() -> blob.readChunk(chunkIndex));
         recordChunk(reference, chunkIndex);
         return chunk;
       }

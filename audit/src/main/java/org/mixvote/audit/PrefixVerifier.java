@@ -1,4 +1,4 @@
-package org.mixvote.client.audit;
+package org.mixvote.audit;
 
 import java.io.IOException;
 import java.nio.file.Path;
@@ -8,11 +8,12 @@ import java.util.Set;
 import java.util.function.BiConsumer;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
-import org.mixvote.client.board.BoardSource;
-import org.mixvote.client.board.TiledLog;
+import org.mixvote.audit.facts.FactsRecorder;
+import org.mixvote.audit.source.TiledLog;
 import org.mixvote.common.Hash;
 import org.mixvote.election.entry.TrusteeMessage;
 import org.mixvote.election.manifest.Manifest;
+import org.mixvote.election.manifest.Roll;
 import org.mixvote.election.state.ElectionSnapshot;
 import org.mixvote.election.state.ElectionState;
 import org.mixvote.election.state.cascade.Review;
@@ -31,6 +32,7 @@ final class PrefixVerifier {
 
   private final LogIdentity identity;
   private final ElectionState election;
+  private final FactsRecorder facts;
   private final Optional<Path> stateFile;
   private final BiConsumer<Long, Long> progressListener;
   private final BlobCoverage blobs;
@@ -41,18 +43,21 @@ final class PrefixVerifier {
 
   /** Reads and verifies the roll. */
   PrefixVerifier(
-      BoardSource source,
+      BlobCoverage blobs,
       Manifest manifest,
       AuditState state,
       Optional<Path> stateFile,
       BiConsumer<Long, Long> progressListener)
       throws IOException {
     this.identity = manifest.getLogIdentity();
-    this.election = new ElectionState(manifest, source.readRoll(manifest));
+    Roll roll = Roll.of(blobs.openBlob(manifest.getRollReference()).readAllBytes());
+    this.election = new ElectionState(manifest, roll);
+    this.facts = new FactsRecorder(election.getSnapshot(), roll);
+    election.setObserver(facts);
     this.state = state;
     this.stateFile = stateFile;
     this.progressListener = progressListener;
-    this.blobs = new BlobCoverage(source, progressListener);
+    this.blobs = blobs;
     this.batches = new BatchChecker(new CascadeVerifier(manifest, blobs), state.verifiedProofs());
     this.verifier = new TranscriptVerifier(manifest, blobs, batches);
     this.resumedProofs = Set.copyOf(state.verifiedProofs());
@@ -62,6 +67,10 @@ final class PrefixVerifier {
 
   ElectionState getElection() {
     return election;
+  }
+
+  FactsRecorder getFacts() {
+    return facts;
   }
 
   ElectionSnapshot getSnapshot() {
@@ -88,8 +97,8 @@ final class PrefixVerifier {
     return snapshot;
   }
 
-  TranscriptReport verifyResult() {
-    return verifier.verifyOutcome(getSnapshot());
+  TranscriptReport verifyResult(ElectionSnapshot snapshot) {
+    return verifier.verifyOutcome(snapshot);
   }
 
   /**

@@ -1,4 +1,4 @@
-package org.mixvote.client.archive;
+package org.mixvote.audit.archive;
 
 import java.io.IOException;
 import java.nio.file.FileVisitOption;
@@ -12,7 +12,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.Stream;
-import org.mixvote.client.board.TiledLog;
+import org.mixvote.audit.source.TiledLog;
 import org.mixvote.tlog.BoardPaths;
 import org.mixvote.tlog.blob.BlobReference;
 import org.mixvote.tlog.tile.Tile;
@@ -56,7 +56,7 @@ public final class ArchiveInventory {
     return fileCount;
   }
 
-  static boolean hasContent(Path file, byte[] bytes) throws IOException {
+  public static boolean hasContent(Path file, byte[] bytes) throws IOException {
     return Files.isRegularFile(file)
         && Files.size(file) == bytes.length
         && Arrays.equals(Files.readAllBytes(file), bytes);

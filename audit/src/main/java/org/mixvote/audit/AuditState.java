@@ -1,4 +1,4 @@
-package org.mixvote.client.audit;
+package org.mixvote.audit;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
@@ -8,7 +8,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
-import org.mixvote.client.board.TiledLog;
+import org.mixvote.audit.source.TiledLog;
 import org.mixvote.common.DurableFiles;
 import org.mixvote.common.Hash;
 import org.mixvote.common.VerificationException;
@@ -27,7 +27,7 @@ import org.mixvote.tlog.merkle.MerkleFrontier;
  * @param verifiedRoot the Merkle root of that prefix, which also fixes each proof's statement
  * @param verifiedProofs the hashes of the commitment and shuffle entries in it that have passed
  */
-record AuditState(
+public record AuditState(
     int formatVersion,
     Hash electionId,
     @Nullable String checkpoint,
@@ -36,7 +36,7 @@ record AuditState(
     List<Hash> verifiedProofs) {
   private static final int FORMAT_VERSION = 1;
 
-  AuditState {
+  public AuditState {
     Json.requireFormatVersion(formatVersion, FORMAT_VERSION);
     Constraints.requireRange("verified_entry_count", verifiedEntryCount, 0, Long.MAX_VALUE);
     verifiedProofs = List.copyOf(verifiedProofs);
@@ -50,7 +50,7 @@ record AuditState(
   /**
    * Reads {@code file}, or creates it, so that an unwritable path fails before any work is done.
    */
-  static AuditState openFile(Path file, Hash electionId) throws IOException {
+  public static AuditState openFile(Path file, Hash electionId) throws IOException {
     if (!Files.exists(file)) {
       createEmpty(electionId).writeFile(file);
     }

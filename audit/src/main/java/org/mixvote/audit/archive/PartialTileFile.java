@@ -1,18 +1,18 @@
-package org.mixvote.client.archive;
+package org.mixvote.audit.archive;
 
 import java.io.File;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.Optional;
-import org.mixvote.client.board.TiledLog;
+import org.mixvote.audit.source.TiledLog;
 import org.mixvote.common.MalformedDataException;
 import org.mixvote.tlog.tile.EntryBundle;
 import org.mixvote.tlog.tile.Tile;
 
 /** A partial tile or entry bundle in an archive, possibly of an earlier checkpoint. */
-record PartialTileFile(Tile tile, String path) {
+public record PartialTileFile(Tile tile, String path) {
   /** Returns empty unless {@code file} has the path of a partial tile in {@code directory}. */
-  static Optional<PartialTileFile> fromFile(Path directory, Path file) {
+  public static Optional<PartialTileFile> fromFile(Path directory, Path file) {
     String path = directory.relativize(file).toString().replace(File.separatorChar, '/');
     try {
       return Optional.of(Tile.parsePath(path))
@@ -24,12 +24,12 @@ record PartialTileFile(Tile tile, String path) {
   }
 
   /** c2sp.org/tlog-tiles requires a published partial tile until the full tile exists. */
-  boolean isRetainedAt(long logSize) {
+  public boolean isRetainedAt(long logSize) {
     return tile.isWithin(logSize) && getCurrentTile(logSize).width() < Tile.FULL_WIDTH;
   }
 
   /** Returns the authenticated content of this file, whose tile must be within {@code log}. */
-  byte[] computeContent(TiledLog log) throws IOException {
+  public byte[] computeContent(TiledLog log) throws IOException {
     Tile currentTile = getCurrentTile(log.getCheckpoint().getSize());
     return path.equals(tile.getBundlePath())
         ? EntryBundle.encodeEntries(log.readBundle(currentTile).subList(0, tile.width()))

@@ -1,4 +1,4 @@
-package org.mixvote.client.audit;
+package org.mixvote.audit;
 
 import java.util.List;
 import java.util.Optional;

@@ -1,4 +1,4 @@
-package org.mixvote.client.audit;
+package org.mixvote.audit;
 
 import org.jspecify.annotations.Nullable;
 import org.mixvote.common.VerificationException;

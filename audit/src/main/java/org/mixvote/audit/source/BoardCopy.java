@@ -1,9 +1,6 @@
-package org.mixvote.client.board;
+package org.mixvote.audit.source;
 
-import io.vertx.core.Vertx;
 import java.io.IOException;
-import java.net.URI;
-import java.util.List;
 import org.mixvote.common.MalformedDataException;
 import org.mixvote.common.VerificationException;
 import org.mixvote.tlog.checkpoint.ForkException;
@@ -14,10 +11,6 @@ public interface BoardCopy {
   @FunctionalInterface
   interface Decoder<T> {
     T decodeResource(byte[] bytes) throws IOException;
-  }
-
-  static List<BoardCopy> openUrls(Vertx vertx, List<URI> urls) {
-    return List.copyOf(HttpCopy.openUrls(vertx, urls));
   }
 
   /** Returns the file name or URL of {@code path}. */

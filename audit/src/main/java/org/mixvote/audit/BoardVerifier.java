@@ -1,0 +1,244 @@
+package org.mixvote.audit;
+
+import static java.util.Objects.requireNonNull;
+
+import java.io.IOException;
+import java.io.InterruptedIOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Path;
+import java.util.Collection;
+import java.util.Collections;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Optional;
+import java.util.SequencedMap;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+import org.mixvote.audit.archive.ArchiveInventory;
+import org.mixvote.audit.source.BoardReader;
+import org.mixvote.audit.source.TiledLog;
+import org.mixvote.common.Hash;
+import org.mixvote.common.MalformedDataException;
+import org.mixvote.common.VerificationException;
+import org.mixvote.election.manifest.Manifest;
+import org.mixvote.election.result.Outcome;
+import org.mixvote.election.state.ElectionSnapshot;
+import org.mixvote.election.state.cascade.Cascade;
+import org.mixvote.election.state.cascade.Review;
+import org.mixvote.election.state.cascade.ReviewStatus;
+import org.mixvote.election.verification.TranscriptReport;
+
+/** Recomputes an election from its board, trusting nothing but the election id. */
+public final class BoardVerifier {
+  private final BoardReader source;
+  private final Optional<Path> stateFile;
+  private final AuditHost host;
+  private final ReadRetrier retrier;
+  private final SequencedMap<String, AuditCheck> checks = new LinkedHashMap<>();
+  private volatile String currentCheckName = "";
+  private @Nullable TiledLog longestLog;
+
+  private BoardVerifier(BoardReader source, Optional<Path> stateFile, AuditHost host) {
+    this.source = source;
+    this.stateFile = stateFile;
+    this.host = host;
+    this.retrier = new ReadRetrier(host, () -> currentCheckName);
+  }
+
+  /**
+   * Runs every check. A damaged, unreachable or unfinished board yields a failed report.
+   *
+   * @param stateFile records verified work, and is trusted when it is read back
+   */
+  public static AuditReport verifyBoard(
+      BoardReader source, Hash electionId, Optional<Path> stateFile, AuditHost host)
+      throws InterruptedIOException {
+    BoardVerifier audit = new BoardVerifier(source, stateFile, host);
+    try {
+      AuditedElection election = audit.runChecks(electionId);
+      return new AuditReport(List.copyOf(audit.checks.values()), Optional.of(election));
+    } catch (InterruptedIOException interruption) {
+      throw interruption;
+    } catch (IOException | MalformedDataException | VerificationException failure) {
+      String name = audit.currentCheckName;
+      audit.checks.putLast(name, AuditCheck.ofFailure(name, failure));
+      return new AuditReport(List.copyOf(audit.checks.values()), Optional.empty());
+    }
+  }
+
+  private AuditedElection runChecks(Hash electionId) throws IOException {
+    Manifest manifest =
+        recordCheck(
+            "manifest",
+            () -> source.readManifest(electionId),
+            _ -> "the manifest has the election id " + electionId);
+    AuditState state = openState(electionId);
+    BlobCoverage blobs = new BlobCoverage(source, retrier, this::reportProgress);
+    PrefixVerifier verifier =
+        recordCheck(
+            "roll",
+            () -> new PrefixVerifier(blobs, manifest, state, stateFile, this::reportProgress),
+            _ ->
+                "the roll matches the manifest, and its %s keys are valid points"
+                    .formatted(manifest.getRollSize()));
+    TiledLog log = followLog(manifest, verifier);
+    recordCheck(
+        "outcome",
+        () -> requireOutcome(verifier.getSnapshot()),
+        outcome -> "the outcome is " + outcome);
+    TranscriptReport transcript =
+        recordCheck(
+            "result",
+            () -> verifier.verifyResult(verifier.getSnapshot()),
+            BoardVerifier::describeResult);
+    ElectionSnapshot outcome = verifier.getFacts().getOutcomeSnapshot();
+    Hash outcomeLogRoot = retrier.retryRead(() -> log.computeRoot(outcome.logSize()));
+    // After the outcome, only an accusation can add a finding.
+    boolean hasLateAccusation =
+        verifier.getSnapshot().count().accusations().size() > outcome.count().accusations().size();
+    TranscriptReport outcomeTranscript =
+        hasLateAccusation
+            ? recordCheck(
+                "result", () -> verifier.verifyResult(outcome), BoardVerifier::describeResult)
+            : transcript;
+    recordCheck(
+        "blobs",
+        () -> verifier.verifyRemainingBlobs(source.getDirectory().isPresent()),
+        "%s blobs match their hashes"::formatted);
+    return new AuditedElection(
+        manifest,
+        log.getCheckpoint(),
+        verifier.getElection(),
+        transcript,
+        verifier.getFacts().buildFacts(outcomeLogRoot),
+        outcome,
+        outcomeTranscript);
+  }
+
+  private AuditState openState(Hash electionId) throws IOException {
+    if (stateFile.isEmpty()) {
+      return AuditState.createEmpty(electionId);
+    }
+    return recordCheck(
+        "state",
+        () -> AuditState.openFile(stateFile.get(), electionId),
+        state ->
+            "according to %s, earlier runs verified %s entries and %s proofs"
+                .formatted(
+                    stateFile.get(), state.verifiedEntryCount(), state.verifiedProofs().size()));
+  }
+
+  private TiledLog followLog(Manifest manifest, PrefixVerifier verifier) throws IOException {
+    while (true) {
+      TiledLog log = retrier.retryRead(() -> verifyNewestLog(manifest, verifier));
+      ElectionSnapshot snapshot = verifier.getSnapshot();
+      String progress =
+          "the phase is %s; so far, %s ballots are valid and %s"
+              .formatted(
+                  snapshot.getPhase(), snapshot.turnout().ballotCount(), describeProofs(snapshot));
+      if (snapshot.getOutcome().isPresent() || !host.awaitRetry(progress)) {
+        return log;
+      }
+    }
+  }
+
+  private TiledLog verifyNewestLog(Manifest manifest, PrefixVerifier verifier) throws IOException {
+    TiledLog log =
+        recordCheck(
+            "checkpoint",
+            () -> openLongestLog(manifest),
+            opened ->
+                "a quorum of replicas signed a log of %s entries with the root %s"
+                    .formatted(opened.getCheckpoint().getSize(), opened.getCheckpoint().getRoot()));
+    ElectionSnapshot snapshot =
+        recordCheck(
+            "log",
+            () -> verifier.verifyEntries(log),
+            folded ->
+                "every entry is valid, including the key ceremony and %s ballots of %s credentials"
+                    .formatted(folded.turnout().ballotCount(), folded.turnout().voterCount()));
+    Optional<Path> directory = source.getDirectory();
+    if (directory.isPresent()) {
+      recordCheck(
+          "files",
+          () ->
+              ArchiveInventory.verifyFiles(
+                  directory.get(),
+                  log,
+                  log.getCheckpoint().toNote(manifest.getLogIdentity()),
+                  snapshot.blobs()),
+          "the archive has exactly the %s files of the board"::formatted);
+    }
+    recordCheck("proofs", verifier::verifyProofs, BoardVerifier::describeProofs);
+    return log;
+  }
+
+  /** The copies that answer now may be behind one that answered earlier. */
+  private TiledLog openLongestLog(Manifest manifest) throws IOException {
+    TiledLog log = source.openLog(manifest.getLogIdentity());
+    if (longestLog != null
+        && longestLog.getCheckpoint().getSize() > log.getCheckpoint().getSize()) {
+      longestLog.requirePrefix(log.getCheckpoint());
+    } else {
+      longestLog = log;
+    }
+    return longestLog;
+  }
+
+  private static Outcome requireOutcome(ElectionSnapshot snapshot) {
+    return snapshot
+        .getOutcome()
+        .orElseThrow(
+            () ->
+                new VerificationException(
+                    "audit.unfinished",
+                    "the election is unfinished: the log ends after %s entries, in the phase %s"
+                        .formatted(snapshot.logSize(), snapshot.getPhase())));
+  }
+
+  private static String describeProofs(ElectionSnapshot snapshot) {
+    return "the proofs confirm the decisions on commitments (%s) and shuffles (%s)"
+        .formatted(
+            describeDecisions(snapshot.commitments().values()),
+            describeDecisions(snapshot.cascade().map(Cascade::getShuffles).orElse(List.of())));
+  }
+
+  private static String describeDecisions(Collection<? extends Review<?>> reviews) {
+    List<ReviewStatus> statuses = reviews.stream().map(Review::status).toList();
+    return "%s accepted, %s rejected"
+        .formatted(
+            Collections.frequency(statuses, ReviewStatus.ACCEPTED),
+            Collections.frequency(statuses, ReviewStatus.REJECTED));
+  }
+
+  private static String describeResult(TranscriptReport report) {
+    return report
+        .tally()
+        .map(
+            tally ->
+                "the certified totals are the proven decryption of %s ballots after a chain of %s shuffles"
+                    .formatted(tally.countedBallotCount(), report.acceptedShuffles().size()))
+        .orElse("there were too few ballots, and none was decrypted");
+  }
+
+  private <T> T recordCheck(
+      String name, ReadRetrier.Operation<T> check, Function<T, String> describer)
+      throws IOException {
+    // A repeated check supersedes its earlier result and those that depended on it.
+    while (checks.containsKey(name)) {
+      checks.pollLastEntry();
+    }
+    currentCheckName = name;
+    try {
+      T value = check.computeResult();
+      checks.putLast(name, AuditCheck.ofSuccess(name, describer.apply(value)));
+      return value;
+    } catch (UncheckedIOException exception) {
+      throw requireNonNull(exception.getCause());
+    }
+  }
+
+  private void reportProgress(long completedCount, long totalCount) {
+    host.reportProgress(currentCheckName, completedCount, totalCount);
+  }
+}

@@ -1,0 +1,110 @@
+package org.mixvote.audit.source;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import org.mixvote.common.Hash;
+import org.mixvote.election.manifest.Manifest;
+import org.mixvote.election.manifest.Roll;
+import org.mixvote.tlog.BoardPaths;
+import org.mixvote.tlog.LogIdentity;
+import org.mixvote.tlog.blob.BlobDescriptor;
+import org.mixvote.tlog.blob.BlobReader;
+import org.mixvote.tlog.blob.BlobReference;
+import org.mixvote.tlog.checkpoint.CertifiedCheckpoint;
+import org.mixvote.tlog.checkpoint.CheckpointVerifier;
+import org.mixvote.tlog.checkpoint.ForkException;
+
+/**
+ * Authenticates the resources of a board. A subclass supplies untrusted copies, and decides which
+ * one to read and when. If no copy has a resource intact, an IOException names each location.
+ */
+public abstract class BoardReader implements BlobReader {
+  /** Reads from one copy, and throws IOException if that copy is unavailable or damaged. */
+  @FunctionalInterface
+  public interface CopyCall<T> {
+    T callCopy(BoardCopy copy) throws IOException;
+  }
+
+  /** Returns the archive directory, if this source is one. */
+  public abstract Optional<Path> getDirectory();
+
+  /** Returns the result of {@code call} for any copy on which it succeeds. */
+  protected abstract <T> T callAnyCopy(CopyCall<T> call) throws IOException;
+
+  /** Returns the results of {@code call} for the copies on which it succeeds: at least one. */
+  protected abstract <T> List<T> callAllCopies(CopyCall<T> call) throws IOException;
+
+  /** Returns a loader that may load some of the {@code itemCount} items before their request. */
+  protected abstract <T> ItemLoader<T> addReadAhead(int itemCount, ItemLoader<T> loader);
+
+  public final Manifest readManifest(Hash electionId) throws IOException {
+    return readResource(
+        BoardPaths.MANIFEST,
+        Manifest.MAXIMUM_BYTE_COUNT,
+        bytes -> Manifest.decode(bytes, electionId));
+  }
+
+  public final Roll readRoll(Manifest manifest) throws IOException {
+    return Roll.of(openBlob(manifest.getRollReference()).readAllBytes());
+  }
+
+  /**
+   * Opens the log at the newest checkpoint that the copies offer.
+   *
+   * @throws ForkException if that log does not extend the checkpoint of another copy
+   */
+  public final TiledLog openLog(LogIdentity identity) throws IOException {
+    CheckpointVerifier verifier = new CheckpointVerifier(identity);
+    List<CertifiedCheckpoint> checkpoints = callAllCopies(copy -> readCheckpoint(copy, verifier));
+    TiledLog log =
+        TiledLog.open(
+            this,
+            Collections.max(checkpoints, Comparator.comparingLong(CertifiedCheckpoint::getSize)));
+    for (CertifiedCheckpoint checkpoint : Set.copyOf(checkpoints)) {
+      log.requirePrefix(checkpoint);
+    }
+    return log;
+  }
+
+  public final BlobDescriptor readDescriptor(BlobReference reference) throws IOException {
+    return readResource(
+        BoardPaths.getDescriptorPath(reference.id()),
+        BlobDescriptor.MAXIMUM_BYTE_COUNT,
+        bytes -> BlobDescriptor.fromCopy(reference, bytes));
+  }
+
+  public final byte[] readChunk(BlobDescriptor descriptor, int chunkIndex) throws IOException {
+    return readResource(
+        BoardPaths.getChunkPath(descriptor.getId(), chunkIndex),
+        descriptor.getChunkByteCount(chunkIndex),
+        bytes -> {
+          if (!descriptor.matchesChunk(chunkIndex, bytes)) {
+            throw new IOException("the chunk does not match its hash in the descriptor");
+          }
+          return bytes;
+        });
+  }
+
+  protected <T> T readResource(String path, int maximumByteCount, BoardCopy.Decoder<T> decoder)
+      throws IOException {
+    return callAnyCopy(copy -> copy.readResource(path, maximumByteCount, decoder));
+  }
+
+  private static CertifiedCheckpoint readCheckpoint(BoardCopy copy, CheckpointVerifier verifier)
+      throws IOException {
+    return copy.readResource(
+        BoardPaths.CHECKPOINT,
+        CertifiedCheckpoint.MAXIMUM_BYTE_COUNT,
+        bytes -> {
+          CertifiedCheckpoint checkpoint =
+              CertifiedCheckpoint.parseNote(verifier.getIdentity(), bytes);
+          verifier.verify(checkpoint);
+          return checkpoint;
+        });
+  }
+}
