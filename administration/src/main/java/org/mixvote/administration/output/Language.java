@@ -1,5 +1,6 @@
 package org.mixvote.administration.output;
 
+import java.text.NumberFormat;
 import java.time.OffsetDateTime;
 import java.time.ZoneOffset;
 import java.time.ZonedDateTime;
@@ -53,6 +54,10 @@ public enum Language {
 
   public String formatTime(OffsetDateTime time) {
     return formatTime(time.toZonedDateTime());
+  }
+
+  public String formatCount(long count) {
+    return NumberFormat.getIntegerInstance(getLocale()).format(count);
   }
 
   public Locale getLocale() {

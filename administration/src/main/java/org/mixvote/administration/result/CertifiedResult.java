@@ -15,45 +15,33 @@ import org.mixvote.common.DurableFiles;
 import org.mixvote.common.VerificationException;
 import org.mixvote.election.json.Json;
 import org.mixvote.election.result.NamedTally;
-import org.mixvote.election.result.Tally;
 
-/** A tally that the replicas certified and that an audit recomputed. No other can be exported. */
+/** An outcome that the log fixed and that an audit recomputed. No other can be exported. */
 public final class CertifiedResult {
   private final AuditedElection election;
-  private final Tally tally;
 
-  private CertifiedResult(AuditedElection election, Tally tally) {
+  private CertifiedResult(AuditedElection election) {
     this.election = election;
-    this.tally = tally;
   }
 
   public static CertifiedResult from(AuditReport report) {
-    AuditedElection election =
+    return new CertifiedResult(
         report
             .election()
             .orElseThrow(
                 () ->
                     new VerificationException(
-                        "result.unverified", report.getFailure().orElseThrow()));
-    Tally tally =
-        election
-            .transcript()
-            .tally()
-            .orElseThrow(
-                () ->
-                    new VerificationException(
-                        "result.too_few_ballots",
-                        "polls closed with fewer than %s ballots, so there is no result"
-                            .formatted(election.manifest().getMinimumBallotCount())));
-    return new CertifiedResult(election, tally);
+                        "result.unverified", report.getFailure().orElseThrow())));
   }
 
   /** Writes JSON, CSV and a certificate in each language to a new directory; returns the names. */
   public List<String> writeFiles(Path outputDirectory, SpreadsheetCsv csv) throws IOException {
-    ResultDocument document = ResultDocument.from(election, tally);
+    ResultDocument document = ResultDocument.from(election);
     Map<String, byte[]> contents = new LinkedHashMap<>();
     contents.put("result.json", Json.encodePretty(document));
-    contents.put("result.csv", document.formatCsv(csv).getBytes(UTF_8));
+    if (document.outcome() == ResultDocument.Outcome.CERTIFIED) {
+      contents.put("result.csv", document.formatCsv(csv).getBytes(UTF_8));
+    }
     for (Language language : Language.listOffered(document.title())) {
       contents.put(
           "certificate-" + language.getTag() + ".html",
@@ -66,7 +54,12 @@ public final class CertifiedResult {
     return List.copyOf(contents.keySet());
   }
 
+  /** Returns no tallies if there were too few ballots. */
   public Map<String, NamedTally> getNamedTallies() {
-    return tally.toNamedTallies(election.manifest());
+    return election
+        .outcomeTranscript()
+        .tally()
+        .map(tally -> tally.toNamedTallies(election.manifest()))
+        .orElse(Map.of());
   }
 }

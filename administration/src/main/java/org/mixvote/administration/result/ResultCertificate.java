@@ -1,25 +1,40 @@
 package org.mixvote.administration.result;
 
+import static java.util.Objects.requireNonNullElse;
 import static org.mixvote.administration.output.PrintableHtml.escapeText;
 
 import java.io.IOException;
 import java.text.NumberFormat;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import org.mixvote.administration.output.Language;
 import org.mixvote.administration.output.PrintableHtml;
+import org.mixvote.common.Hash;
 import org.mixvote.election.manifest.LocalizedText;
 
 /** The result as a page for officials to print and sign. It states totals, not who has won. */
 record ResultCertificate(ResultDocument result, Language language) {
+  private static final String NO_VALUE = "–";
+
   String formatHtml() throws IOException {
     return PrintableHtml.formatDocumentStart(
             language.getTag(), language.formatMessage("result.title"))
         + "<main class=\"certificate\"><p>%s</p><h1>%s</h1>\n"
             .formatted(formatMessage("result.title"), formatTranslation(result.title()))
         + (result.rehearsal() ? "<p class=\"notice\">" + formatMessage("rehearsal") + "</p>\n" : "")
+        + (result.outcome() == ResultDocument.Outcome.TOO_FEW_BALLOTS
+            ? "<p class=\"notice\">%s</p>\n"
+                .formatted(
+                    formatMessage(
+                        "result.tooFewBallots",
+                        formatCount(result.voterCount()),
+                        formatCount(result.minimumBallotCount())))
+            : "")
         + formatFacts()
         + result.questions().stream().map(this::formatQuestion).collect(Collectors.joining())
+        + new ConductSection(result.facts(), language, result.closedTime().getOffset()).formatHtml()
+        + formatOtherTranslations()
         + formatVerification()
         + "<div class=\"signatures\"><p>%1$s</p><p>%2$s</p><p>%2$s</p></div></main>\n"
             .formatted(formatMessage("result.placeAndDate"), formatMessage("result.signature"))
@@ -28,13 +43,15 @@ record ResultCertificate(ResultDocument result, Language language) {
 
   private String formatFacts() {
     return "<dl class=\"facts\">\n"
-        + formatFact("opening", language.formatTime(result.openedTime()))
+        + formatFact(
+            "opening",
+            result.openedTime() == null ? NO_VALUE : language.formatTime(result.openedTime()))
         + formatFact("closing", language.formatTime(result.closedTime()))
         + formatFact("result.reschedules", formatCount(result.rescheduleCount()))
         + formatFact("result.rollSize", formatCount(result.rollSize()))
         + formatFact("result.counted", formatCount(result.countedBallotCount()))
         + formatFact("result.invalid", formatCount(result.invalidBallotCount()))
-        + formatFact("result.turnout", formatShare(result.countedBallotCount(), result.rollSize()))
+        + formatFact("result.turnout", formatShare(result.voterCount(), result.rollSize()))
         + formatFact("result.replaced", formatCount(result.replacedBallotCount()))
         + formatFact(
             "electionId", "<code>" + PrintableHtml.formatHash(result.electionId()) + "</code>")
@@ -47,7 +64,9 @@ record ResultCertificate(ResultDocument result, Language language) {
 
   private String formatQuestion(ResultDocument.QuestionResult question) {
     long answerCount =
-        question.choices().stream().mapToLong(ResultDocument.ChoiceResult::count).sum();
+        question.choices().stream()
+            .mapToLong(choice -> requireNonNullElse(choice.count(), 0L))
+            .sum();
     return "<h2>%s</h2><table>\n".formatted(formatTranslation(question.text()))
         + formatRow(
             "th",
@@ -61,7 +80,7 @@ record ResultCertificate(ResultDocument result, Language language) {
                         "td",
                         formatTranslation(choice.text()),
                         formatCount(choice.count()),
-                        formatShare(choice.count(), answerCount)))
+                        formatShare(requireNonNullElse(choice.count(), 0L), answerCount)))
             .collect(Collectors.joining())
         + formatRow(
             "td",
@@ -77,6 +96,34 @@ record ResultCertificate(ResultDocument result, Language language) {
         .collect(Collectors.joining("", "<tr>", "</tr>\n"));
   }
 
+  /** Swapped choices in one language would reverse its votes, so every text is certified. */
+  private String formatOtherTranslations() {
+    Stream<LocalizedText> questionTexts =
+        result.questions().stream()
+            .flatMap(
+                question ->
+                    Stream.concat(
+                        Stream.of(question.text()),
+                        question.choices().stream().map(ResultDocument.ChoiceResult::text)));
+    String items =
+        Stream.concat(Stream.of(result.title()), questionTexts)
+            .filter(text -> text.translations().size() > 1)
+            .map(ResultCertificate::formatAllTranslations)
+            .collect(Collectors.joining());
+    return items.isEmpty()
+        ? ""
+        : "<h2>%s</h2><ul>%s</ul>\n".formatted(formatMessage("result.translations"), items);
+  }
+
+  private static String formatAllTranslations(LocalizedText text) {
+    return text.translations().entrySet().stream()
+        .map(
+            entry ->
+                "%1$s: <bdi lang=\"%1$s\">%2$s</bdi>"
+                    .formatted(escapeText(entry.getKey()), escapeText(entry.getValue())))
+        .collect(Collectors.joining("<br>", "<li>", "</li>\n"));
+  }
+
   private String formatVerification() {
     String findings =
         result.misconduct().stream()
@@ -85,7 +132,7 @@ record ResultCertificate(ResultDocument result, Language language) {
     return """
         <h2>%s</h2><p>%s</p>
         <pre>mixvote audit BOARD --election-id %s</pre>
-        %s<p>%s</p><pre>%s</pre>
+        %s<p>%s<br><code>%s</code></p>
         """
         .formatted(
             formatMessage("result.verification"),
@@ -95,18 +142,18 @@ record ResultCertificate(ResultDocument result, Language language) {
                 ? ""
                 : "<p>%s</p><ol lang=\"en\">%s</ol>"
                     .formatted(formatMessage("result.misconduct"), findings),
-            formatMessage("result.checkpoint", String.join(", ", result.checkpointSigners())),
-            escapeText(result.checkpoint()));
+            formatMessage("result.record", result.facts().outcomeLogSize()),
+            PrintableHtml.formatHash(Hash.fromHex(result.facts().outcomeLogRoot())));
   }
 
-  private String formatCount(long count) {
-    return NumberFormat.getIntegerInstance(language.getLocale()).format(count);
+  private String formatCount(@Nullable Number count) {
+    return count == null ? NO_VALUE : language.formatCount(count.longValue());
   }
 
   private String formatShare(long count, long total) {
     NumberFormat format = NumberFormat.getPercentInstance(language.getLocale());
     format.setMinimumFractionDigits(2);
-    return total == 0 ? "–" : format.format((double) count / total);
+    return total == 0 ? NO_VALUE : format.format((double) count / total);
   }
 
   private String formatTranslation(LocalizedText text) {

@@ -1,15 +1,18 @@
 package org.mixvote.administration.result;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNull;
 
 import java.time.Instant;
 import java.time.OffsetDateTime;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 import org.mixvote.administration.output.Language;
 import org.mixvote.administration.output.SpreadsheetCsv;
 import org.mixvote.audit.AuditedElection;
+import org.mixvote.audit.facts.ElectionFacts;
 import org.mixvote.common.Hash;
 import org.mixvote.election.manifest.Choice;
 import org.mixvote.election.manifest.LocalizedText;
@@ -21,61 +24,78 @@ import org.mixvote.election.state.ElectionSnapshot;
 import org.mixvote.election.state.time.Schedule;
 
 /**
- * The JSON structure of an exported result, from which the other formats are made.
+ * The JSON structure of an exported result, from which the other formats are made. It depends only
+ * on the log up to the outcome, so every later archive yields the same document.
  *
+ * @param openedTime absent if polls never opened
+ * @param voterCount the credentials that have a ballot
  * @param countedBallotCount includes the invalid ballots, but not the replaced ones
- * @param checkpoint the signed note of the log that was audited
  */
 record ResultDocument(
     int formatVersion,
     Hash electionId,
     LocalizedText title,
     boolean rehearsal,
-    OffsetDateTime openedTime,
+    Outcome outcome,
+    @Nullable OffsetDateTime openedTime,
     OffsetDateTime closedTime,
     int rescheduleCount,
     int rollSize,
+    int minimumBallotCount,
+    long voterCount,
     long countedBallotCount,
     long invalidBallotCount,
     long replacedBallotCount,
     List<QuestionResult> questions,
     int shuffleCount,
     List<String> misconduct,
-    List<String> checkpointSigners,
-    String checkpoint) {
-  private static final int FORMAT_VERSION = 1;
+    ElectionFacts facts) {
+  private static final int FORMAT_VERSION = 2;
+
+  enum Outcome {
+    CERTIFIED,
+    /** Nothing was decrypted, so the questions have no counts. */
+    TOO_FEW_BALLOTS
+  }
 
   record QuestionResult(
-      String id, LocalizedText text, List<ChoiceResult> choices, long blankCount) {}
+      String id, LocalizedText text, List<ChoiceResult> choices, @Nullable Long blankCount) {}
 
-  record ChoiceResult(String id, LocalizedText text, long count) {}
+  record ChoiceResult(String id, LocalizedText text, @Nullable Long count) {}
 
-  static ResultDocument from(AuditedElection election, Tally tally) {
+  static ResultDocument from(AuditedElection election) {
     Manifest manifest = election.manifest();
-    ElectionSnapshot snapshot = election.state().getSnapshot();
+    ElectionSnapshot snapshot = election.outcomeSnapshot();
     Schedule schedule = snapshot.schedule();
+    Optional<Tally> tally = election.outcomeTranscript().tally();
     return new ResultDocument(
         FORMAT_VERSION,
         manifest.getElectionId(),
         manifest.getTitle(),
         manifest.isRehearsal(),
-        Instant.ofEpochMilli(schedule.openedTimeMs().orElseThrow())
-            .atOffset(manifest.getOpeningTime().getOffset()),
+        tally.isPresent() ? Outcome.CERTIFIED : Outcome.TOO_FEW_BALLOTS,
+        schedule.hasOpened()
+            ? Instant.ofEpochMilli(schedule.openedTimeMs().orElseThrow())
+                .atOffset(manifest.getOpeningTime().getOffset())
+            : null,
         Instant.ofEpochMilli(schedule.closedTimeMs().orElseThrow())
             .atOffset(manifest.getClosingTime().getOffset()),
         schedule.rescheduleCount(),
         manifest.getRollSize(),
-        tally.countedBallotCount(),
-        tally.invalidBallotCount(),
+        manifest.getMinimumBallotCount(),
+        snapshot.turnout().voterCount(),
+        tally.map(Tally::countedBallotCount).orElse(0L),
+        tally.map(Tally::invalidBallotCount).orElse(0L),
         snapshot.turnout().ballotCount() - snapshot.turnout().voterCount(),
-        IntStream.range(0, tally.questions().size())
+        IntStream.range(0, manifest.getQuestions().size())
             .mapToObj(
                 index ->
                     describeQuestion(
-                        manifest.getQuestions().get(index), tally.questions().get(index)))
+                        manifest.getQuestions().get(index),
+                        tally.map(totals -> totals.questions().get(index))))
             .toList(),
-        election.transcript().acceptedShuffles().size(),
-        election.transcript().misconduct().stream()
+        election.outcomeTranscript().acceptedShuffles().size(),
+        election.outcomeTranscript().misconduct().stream()
             .map(
                 finding ->
                     "%s (%s): %s"
@@ -84,10 +104,7 @@ record ResultDocument(
                             manifest.getIdentity(finding.trustee()).name(),
                             finding.message()))
             .toList(),
-        election.checkpoint().signatures().stream()
-            .map(signature -> manifest.getReplicas().get(signature.replicaIndex()).name())
-            .toList(),
-        new String(election.checkpoint().toNote(manifest.getLogIdentity()), UTF_8));
+        election.facts());
   }
 
   /** The counts of one question's rows add up to {@code countedBallotCount}. */
@@ -117,8 +134,8 @@ record ResultDocument(
                           "choice",
                           choice.id(),
                           language.selectTranslation(choice.text()),
-                          choice.count())));
-      totals.add(List.of("blank", "", "", question.blankCount()));
+                          requireNonNull(choice.count()))));
+      totals.add(List.of("blank", "", "", requireNonNull(question.blankCount())));
       totals.add(List.of("invalid", "", "", invalidBallotCount));
       for (List<Object> total : totals) {
         List<Object> cells =
@@ -131,12 +148,20 @@ record ResultDocument(
     return text.toString();
   }
 
-  private static QuestionResult describeQuestion(Question question, QuestionTally totals) {
+  private static QuestionResult describeQuestion(
+      Question question, Optional<QuestionTally> totals) {
     List<ChoiceResult> choices = new ArrayList<>();
     for (Choice choice : question.choices()) {
       choices.add(
-          new ChoiceResult(choice.id(), choice.text(), totals.choiceCounts().get(choices.size())));
+          new ChoiceResult(
+              choice.id(),
+              choice.text(),
+              totals.map(counts -> counts.choiceCounts().get(choices.size())).orElse(null)));
     }
-    return new QuestionResult(question.id(), question.text(), choices, totals.blankCount());
+    return new QuestionResult(
+        question.id(),
+        question.text(),
+        choices,
+        totals.map(QuestionTally::blankCount).orElse(null));
   }
 }

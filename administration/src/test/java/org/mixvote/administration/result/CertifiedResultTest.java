@@ -8,6 +8,7 @@ import com.fasterxml.jackson.databind.JsonNode;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Instant;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
@@ -17,6 +18,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.mixvote.administration.output.SpreadsheetCsv;
 import org.mixvote.client.audit.Audit;
 import org.mixvote.client.board.BoardSource;
+import org.mixvote.election.entry.Reschedule;
 import org.mixvote.election.json.Json;
 import org.mixvote.election.manifest.LocalizedText;
 import org.mixvote.election.result.QuestionTally;
@@ -85,12 +87,70 @@ class CertifiedResultTest {
   }
 
   @Test
-  void refusesAnElectionWithTooFewBallots() {
+  void certifiesThatThereWereTooFewBallots() throws IOException {
     driver.openPolls();
     driver.castBallot(0, 1);
     driver.closePolls();
 
-    assertThatThrownBy(this::auditElection).hasMessageContaining("fewer than 3 ballots");
+    Path output = exportFiles("result");
+
+    assertThat(output.resolve("result.csv")).doesNotExist();
+    assertThat(output.resolve("result.json"))
+        .content(UTF_8)
+        .contains("too_few_ballots")
+        .doesNotContain("blank_count");
+    assertThat(output.resolve("certificate-en.html"))
+        .content(UTF_8)
+        .contains("(1 of the required 3)", "<td>yes</td><td>–</td>");
+  }
+
+  @Test
+  void statesTheConductOfTheVote() throws IOException {
+    driver.openPolls();
+    long openingTimeMs = driver.getSnapshot().schedule().openingTimeMs();
+    driver.castBallot(0, 1);
+    driver.appendEntry(ELECTION.createReissue(0, 0, 1));
+    driver.appendEntry(ELECTION.createReissue(1, 0, 1));
+    driver.appendEntry(ELECTION.createReissue(1, 1, 2));
+    driver.appendTick(driver.getSnapshot().clock().timeMs() + 3_723_000);
+    driver.appendEntry(
+        ELECTION.signReschedule(
+            new Reschedule(
+                0, openingTimeMs, Instant.parse("2030-06-03T10:00:00Z").toEpochMilli())));
+    driver.closePolls();
+
+    assertThat(exportFiles("result").resolve("certificate-en.html"))
+        .content(UTF_8)
+        .contains(
+            "Replacements of codes: 3. Voters concerned: 2. Replacements after the voter had voted: 1.",
+            ": 1 h 2 min 3 s</li>",
+            "to Sunday, 2 June 2030, 20:00 (UTC+02:00)</p>",
+            "to Monday, 3 June 2030, 12:00 (UTC+02:00)</li>",
+            "share their key with another: 0",
+            "Brücke");
+  }
+
+  @Test
+  void exportsTheSameBytesFromALongerLog() throws IOException {
+    decryptBallots();
+    trustees.certifyTally(createTally(2, 1));
+    int outcomeLogSize = driver.getLog().size();
+    Path first = exportFiles("first");
+    driver.advanceUptime(10_000);
+    Path second = exportFiles("second");
+
+    for (String name : List.of("result.json", "result.csv", "certificate-en.html")) {
+      assertThat(second.resolve(name)).hasSameBinaryContentAs(first.resolve(name));
+    }
+    assertThat(second.resolve("certificate-en.html"))
+        .content(UTF_8)
+        .contains("after " + outcomeLogSize + " entries");
+  }
+
+  private Path exportFiles(String directoryName) throws IOException {
+    Path output = directory.resolve(directoryName);
+    auditElection().writeFiles(output, SpreadsheetCsv.COMMA);
+    return output;
   }
 
   /** Two voters say yes, one revotes from yes to no, and three vote blank. */

@@ -55,7 +55,9 @@ final class ExportResultCommand implements Callable<Integer> {
         Map.of("files", fileNames, "tally", result.getNamedTallies()),
         "The election is verified.\n\n%s\nWrote %s to %s."
             .formatted(
-                TallyText.formatTally(result.getNamedTallies()),
+                result.getNamedTallies().isEmpty()
+                    ? "There is no result: too few ballots were cast, and none was decrypted.\n"
+                    : TallyText.formatTally(result.getNamedTallies()),
                 String.join(", ", fileNames),
                 outputDirectory));
     return ExitStatus.SUCCESS;
