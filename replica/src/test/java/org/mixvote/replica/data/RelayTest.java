@@ -123,6 +123,37 @@ class RelayTest {
   }
 
   @Test
+  void mixersGetTheStripeOfAFailedRelayFromSubstitutes() throws IOException {
+    AtomicInteger substitutedCount = new AtomicInteger();
+    int relayCount = ELECTION.getManifest().getTrustees().size() - 1;
+    UnaryOperator<RouteHandler> counter =
+        honest ->
+            request ->
+                honest
+                    .handle(request)
+                    .thenApply(
+                        response -> {
+                          if (request.getLongPathParameter("chunk") % relayCount == 0) {
+                            substitutedCount.incrementAndGet();
+                          }
+                          return response;
+                        });
+    startRelays(
+        Map.of(
+            TrusteeId.ofMixer(1), RelayTest::createLyingHandler,
+            TrusteeId.ofMixer(2), counter,
+            TrusteeId.ofMixer(3), counter,
+            TrusteeId.ofMixer(4), counter));
+
+    uploadOutput();
+
+    for (BlobRelay mixer : mixers.subList(2, MIXER_COUNT)) {
+      assertReceived(mixer);
+    }
+    assertThat(substitutedCount).hasPositiveValue();
+  }
+
+  @Test
   void onlyTheHoldersFirstSeedIsKept() throws IOException {
     startRelays(Map.of());
     Hash seed = OUTPUT.getReference().id();

@@ -4,12 +4,10 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.PriorityQueue;
 import java.util.Queue;
-import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.Stream;
@@ -69,14 +67,16 @@ final class ChunkScheduler {
   /** Requests past the hedge delay. Aborting one would close a connection that may be sound. */
   private final List<ActiveRequest> overdueRequests = new ArrayList<>();
 
-  private final Set<TrusteeId> skippedRelays = new HashSet<>();
+  private final Map<TrusteeId, RelayFault> skippedRelays;
 
   private long holderLatencyNanos;
   private long maximumLagNanos;
   private boolean isAborted;
 
-  ChunkScheduler(RelayContext context, StripePlan plan, Set<TrusteeId> suspendedRelays) {
-    plan.getRelays().stream().filter(suspendedRelays::contains).forEach(skippedRelays::add);
+  ChunkScheduler(
+      RelayContext context, StripePlan plan, Map<TrusteeId, RelayFault> suspendedRelays) {
+    this.skippedRelays = new HashMap<>(suspendedRelays);
+    skippedRelays.remove(plan.getHolder());
     this.context = context;
     this.plan = plan;
     this.progress = new StripeProgress(plan, context.self());
@@ -120,8 +120,12 @@ final class ChunkScheduler {
         Math.max(context.getMinimumHedgeDelay().toNanos(), HEDGE_LATENCY_FACTOR * latencyNanos);
     progress.updateMedian(nowNanos);
     for (ActiveRequest request : List.copyOf(activeRequests)) {
-      // A backup may itself have to wait for one hedge delay.
-      long timeoutNanos = request.key().isFallback() ? 2 * hedgeDelayNanos : hedgeDelayNanos;
+      // A fallback source may itself wait for one hedge delay. Only mixers allow for that, because
+      // the holder's lease depends on the replicas' copies.
+      long timeoutNanos =
+          request.key().isFallback() && context.self().isMixer()
+              ? 2 * hedgeDelayNanos
+              : hedgeDelayNanos;
       if (!request.key().source().equals(plan.getHolder())
           && (nowNanos - request.startNanos() > timeoutNanos || isLagging(request, nowNanos))) {
         activeRequests.remove(request);
@@ -136,8 +140,8 @@ final class ChunkScheduler {
     }
   }
 
-  synchronized Set<TrusteeId> getSkippedRelays() {
-    return Set.copyOf(skippedRelays);
+  synchronized Map<TrusteeId, RelayFault> getSkippedRelays() {
+    return Map.copyOf(skippedRelays);
   }
 
   /** Fails every chunk that has not arrived. */
@@ -149,7 +153,7 @@ final class ChunkScheduler {
         .forEach(request -> request.response().cancel(false));
   }
 
-  /** A backup is not to blame for the time before it was asked. */
+  /** A fallback request never lags: its chunk was late before the request started. */
   private boolean isLagging(ActiveRequest request, long nowNanos) {
     return !request.key().isFallback()
         && progress.getLagNanos(request.download().sequenceNumber(), nowNanos) > maximumLagNanos;
@@ -169,7 +173,7 @@ final class ChunkScheduler {
     }
     TrusteeId source =
         download.untriedSources().stream()
-            .filter(candidate -> !skippedRelays.contains(candidate))
+            .filter(candidate -> !skippedRelays.containsKey(candidate))
             .findFirst()
             .orElse(download.untriedSources().getFirst());
     TrusteeId relay = plan.getRelay(download.sequenceNumber());
@@ -217,6 +221,10 @@ final class ChunkScheduler {
       return;
     }
     download.untriedSources().remove(key.source());
+    if (key.isFallback() && key.source().isMixer()) {
+      // Substitutes may all be faulty, so each chunk waits for only one of them.
+      download.untriedSources().removeAll(plan.listSubstitutes(download.sequenceNumber()));
+    }
     CompletableFuture<Response> response =
         context.peers().requestChunk(key.source(), download.descriptor(), download.chunkIndex());
     ActiveRequest request = new ActiveRequest(key, download, System.nanoTime(), response);
@@ -256,16 +264,18 @@ final class ChunkScheduler {
     if (isOwnStripe(key)) {
       long sampleNanos = System.nanoTime() - request.startNanos();
       holderLatencyNanos = Math.max(sampleNanos, ((3 * holderLatencyNanos) + sampleNanos) / 4);
-    } else if (wasOverdue
-        && !isLagging(request, System.nanoTime())
-        && skippedRelays.remove(key.source())) {
+    } else if (wasOverdue && isLagging(request, System.nanoTime())) {
+      skippedRelays.replace(key.source(), RelayFault.LAGGING);
+    } else if (wasOverdue && skippedRelays.remove(key.source()) != null) {
       reassignDownloads();
     }
   }
 
   private void replaceRequest(ActiveRequest request, String reason) {
     QueueKey key = request.key();
-    if (!isAborted && !key.source().equals(plan.getHolder()) && skippedRelays.add(key.source())) {
+    if (!isAborted
+        && !key.source().equals(plan.getHolder())
+        && skippedRelays.put(key.source(), RelayFault.FAILED) == null) {
       LOGGER.info(
           "skipping relay {} during the lease of {}: {}", key.source(), plan.getHolder(), reason);
       reassignDownloads();

@@ -51,7 +51,7 @@ final class LeaseTransfer {
       RelayContext context,
       Lease lease,
       ElectionSnapshot snapshot,
-      Set<TrusteeId> suspendedRelays) {
+      Map<TrusteeId, RelayFault> suspendedRelays) {
     this.context = context;
     this.lease = lease;
     this.shapes = snapshot.getAllowedUploads(lease.holder());
@@ -67,7 +67,7 @@ final class LeaseTransfer {
     return lease;
   }
 
-  Set<TrusteeId> getSkippedRelays() {
+  Map<TrusteeId, RelayFault> getSkippedRelays() {
     return scheduler.getSkippedRelays();
   }
 

@@ -5,6 +5,7 @@ import java.util.Collections;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.SplittableRandom;
 import org.mixvote.election.manifest.Manifest;
 import org.mixvote.election.participant.Role;
 import org.mixvote.election.participant.TrusteeId;
@@ -17,6 +18,9 @@ import org.mixvote.tlog.blob.BlobReference;
 public final class StripePlan {
   /** With fewer chunks, connecting all trustees to each other costs more than it saves. */
   private static final int MAXIMUM_TRUSTEES_PER_CHUNK = 4;
+
+  /** If a third of the mixers are skipped, a ninth of their chunks have no substitute. */
+  private static final int SUBSTITUTE_COUNT = 2;
 
   private final TrusteeId holder;
   private final List<TrusteeId> relays;
@@ -49,6 +53,17 @@ public final class StripePlan {
   }
 
   /**
+   * Returns the mixers that pass a chunk on in place of its relay; every trustee draws the same.
+   */
+  List<TrusteeId> listSubstitutes(int sequenceNumber) {
+    TrusteeId relay = getRelay(sequenceNumber);
+    List<TrusteeId> candidates = new ArrayList<>(relays);
+    candidates.removeIf(candidate -> !candidate.isMixer() || candidate.equals(relay));
+    Collections.shuffle(candidates, new SplittableRandom(sequenceNumber));
+    return candidates.stream().limit(SUBSTITUTE_COUNT).toList();
+  }
+
+  /**
    * Returns the sources that {@code receiver} tries, in order. A replica's list ends with the
    * holder, so storage depends on nobody else. A mixer's list includes an honest replica, and the
    * holder only for its own stripe, so that all mixers together can draw one copy from the holder.
@@ -64,6 +79,12 @@ public final class StripePlan {
     Set<TrusteeId> sources = new LinkedHashSet<>();
     sources.add(isOwnStripe ? holder : relay);
     if (receiver.isMixer()) {
+      if (!isOwnStripe) {
+        // A substitute asks only earlier ones, so that no two wait for each other.
+        listSubstitutes(sequenceNumber).stream()
+            .takeWhile(substitute -> !substitute.equals(receiver))
+            .forEach(sources::add);
+      }
       backups.stream().limit(weakQuorumSize).forEach(sources::add);
     } else if (!isOwnStripe) {
       backups.stream().limit(1).filter(backup -> !backup.equals(receiver)).forEach(sources::add);

@@ -1,6 +1,7 @@
 package org.mixvote.trustee.relay;
 
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -8,6 +9,8 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.function.Supplier;
 import org.mixvote.common.Hash;
+import org.mixvote.election.manifest.Committee;
+import org.mixvote.election.participant.Role;
 import org.mixvote.election.participant.TrusteeId;
 import org.mixvote.election.state.ElectionSnapshot;
 import org.mixvote.election.state.cascade.Cascade;
@@ -44,7 +47,10 @@ final class TransferRegistry implements AutoCloseable {
 
   TransferRegistry(RelayContext context) {
     this.context = context;
-    this.suspensions = new SuspendedRelays(context.manifest().getTrustees().size());
+    Committee mixers = context.manifest().getCommittee(Role.MIXER);
+    int faultyMixerCount = mixers.getMembers().size() - mixers.threshold();
+    this.suspensions =
+        new SuspendedRelays(faultyMixerCount + context.manifest().getLogIdentity().getFaultCount());
   }
 
   void recordSnapshot(ElectionSnapshot snapshot) {
@@ -117,9 +123,9 @@ final class TransferRegistry implements AutoCloseable {
   }
 
   private LeaseTransfer addTransfer(Lease lease, ElectionSnapshot snapshot) {
-    Set<TrusteeId> suspendedRelays =
+    Map<TrusteeId, RelayFault> suspendedRelays =
         suspensions.advanceLease(
-            transfers.isEmpty() ? Set.of() : transfers.getFirst().getSkippedRelays());
+            transfers.isEmpty() ? Map.of() : transfers.getFirst().getSkippedRelays());
 
     discardTransfers(RETAINED_LEASE_COUNT - 1);
     transfers.addFirst(new LeaseTransfer(context, lease, snapshot, suspendedRelays));
