@@ -60,6 +60,9 @@ public final class ReplicaAdmin implements AdminExtension {
         status.participation() == Participation.VOTING
             ? Availability.from(status)
             : Availability.REJOINING;
+    if (availability == Availability.READY && status.isSlow()) {
+      return Optional.of(Availability.SLOW_DESCRIPTION);
+    }
     return availability == Availability.READY
         ? Optional.empty()
         : Optional.of(availability.getDescription());

@@ -26,6 +26,8 @@ final class BlockPreverifier {
   private final Preverifier preverifier;
   private @Nullable Hash blockHash;
   private Status status = Status.VALID;
+  private long startMillis;
+  private long finishedMillis;
 
   BlockPreverifier(ReplicaContext context, StateMachine stateMachine, Mempool mempool) {
     this.context = context;
@@ -37,6 +39,11 @@ final class BlockPreverifier {
     return status == Status.PENDING;
   }
 
+  /** Returns the total time for which checks have run. */
+  long getBusyMillis() {
+    return finishedMillis + (isRunning() ? context.getNowMillis() - startMillis : 0);
+  }
+
   /** Starts on {@code block}, which must be of the next height, once no other block is running. */
   Status pollStatus(Block block) {
     if (isRunning() || block.getHash().equals(blockHash)) {
@@ -46,11 +53,15 @@ final class BlockPreverifier {
     List<Entry> unknownEntries = mempool.findAbsentEntries(block.getPayload());
     status = unknownEntries.isEmpty() ? Status.VALID : Status.PENDING;
     if (isRunning()) {
+      startMillis = context.getNowMillis();
       context
           .getHost()
           .runInBackground(
               () -> preverifier.findInvalidEntries(unknownEntries),
-              invalidEntries -> status = invalidEntries.isEmpty() ? Status.VALID : Status.INVALID);
+              rejections -> {
+                finishedMillis = getBusyMillis();
+                status = rejections.isEmpty() ? Status.VALID : Status.INVALID;
+              });
     }
     return status;
   }

@@ -6,9 +6,11 @@ import org.mixvote.board.environment.PeerTable;
 import org.mixvote.board.environment.Refusal;
 import org.mixvote.board.environment.ReplicaContext;
 import org.mixvote.board.environment.VoteRecord;
+import org.mixvote.board.health.PeerProber;
 import org.mixvote.board.ledger.Ledger;
 import org.mixvote.board.mempool.ForwardReceiver;
 import org.mixvote.board.mempool.Mempool;
+import org.mixvote.board.message.Block;
 import org.mixvote.board.message.CertifiedBlock;
 import org.mixvote.board.message.ConsensusMessage;
 import org.mixvote.board.message.Proposal;
@@ -24,6 +26,7 @@ public final class Consensus {
   private final ReplicaContext context;
   private final Ledger ledger;
   private final PeerTable peers;
+  private final PeerProber prober;
   private final BlockBuilder builder;
   private final BlockPreverifier preverifier;
   private final ProposalValidator validator;
@@ -36,6 +39,10 @@ public final class Consensus {
   private int refusedRound = VoteStatement.NO_ROUND;
   private int receivedRound = VoteStatement.NO_ROUND;
   private long proposalArrivalMillis;
+  private long lastTransferMillis;
+
+  /** The preverifier's busy time at the start of this round. */
+  private long roundBusyMillis;
 
   public Consensus(
       ReplicaContext context,
@@ -43,14 +50,16 @@ public final class Consensus {
       Ledger ledger,
       Mempool mempool,
       ForwardReceiver forwardReceiver,
-      PeerTable peers) {
+      PeerTable peers,
+      PeerProber prober) {
     this.context = context;
     this.ledger = ledger;
     this.peers = peers;
+    this.prober = prober;
     this.builder = new BlockBuilder(context, stateMachine, ledger, mempool);
     this.preverifier = new BlockPreverifier(context, stateMachine, mempool);
     this.validator = new ProposalValidator(context, stateMachine, ledger, mempool, peers);
-    this.timer = new RoundTimer(context, mempool);
+    this.timer = new RoundTimer(context, mempool, prober::getHeightMillis);
     this.pacer = new BlockPacer(context, mempool, forwardReceiver, timer);
     this.futureMessages = new FutureMessages(context);
     this.messages = new InstanceMessages(context, ledger);
@@ -74,7 +83,9 @@ public final class Consensus {
   }
 
   /** Must follow every block that the ledger applies. */
-  public void startNextHeight() {
+  public void startNextHeight(Block decided) {
+    lastTransferMillis = context.estimateTransferMillis(decided);
+    roundBusyMillis = preverifier.getBusyMillis();
     timer.onHeightDecided();
     pacer.onHeightDecided();
     messages = new InstanceMessages(context, ledger);
@@ -94,6 +105,11 @@ public final class Consensus {
     return preverifier.isRunning();
   }
 
+  /** Returns how long this replica has verified proposed entries in its current round. */
+  public long getVerificationMillis() {
+    return preverifier.getBusyMillis() - roundBusyMillis;
+  }
+
   /** Returns the highest round that a quorum is known to have reached. */
   public int getActiveRound() {
     return messages.getRoundReachedBy(context.getQuorumSize());
@@ -103,6 +119,7 @@ public final class Consensus {
   public void runStep() {
     firstStepMillis = Math.min(firstStepMillis, context.getNowMillis());
     joinHigherRound();
+    leaveSlowLeader();
     proposeBlock();
     prepareProposal();
     commitPreparedBlock();
@@ -118,8 +135,27 @@ public final class Consensus {
             messages.getRoundReachedBy(context.getIdentity().getWeakQuorumSize()));
     // A disk adopted from another replica starts in a round for which it holds no vote.
     if (round > voter.getRound() || (round > 0 && !voter.hasReached(VotePhase.ROUND_CHANGE))) {
-      voter.castRoundChange(round);
+      changeRound(round);
     }
+  }
+
+  /** Leaves before any PREPARE, because the author of a prepared block would lead again. */
+  private void leaveSlowLeader() {
+    int round = voter.getRound();
+    int leaderIndex = ledger.getLeaderIndex(round);
+    boolean isSlow =
+        round == 0 ? prober.isSuspectedByWeakQuorum(leaderIndex) : prober.isSlowPeer(leaderIndex);
+    if (isSlow
+        && round <= Math.min(getActiveRound(), context.getIdentity().getFaultCount())
+        && !voter.hasReached(VotePhase.PREPARE)) {
+      changeRound(round + 1);
+    }
+  }
+
+  private void changeRound(int round) {
+    timer.stopRound();
+    roundBusyMillis = preverifier.getBusyMillis();
+    voter.castRoundChange(round);
   }
 
   private void proposeBlock() {
@@ -200,8 +236,16 @@ public final class Consensus {
         !isStarting
             && !voter.hasReached(VotePhase.PREPARE)
             && !peers.canLead(ledger.getLeaderIndex(round));
-    if (timer.pollExpiry(round) || hasRefusedEarlyRound || isLeaderAbsent) {
-      voter.castRoundChange(round + 1);
+    long transferMillis =
+        messages
+            .findProposal(round)
+            .map(proposal -> context.estimateTransferMillis(proposal.block()))
+            .orElse(0L);
+    long workMillis = lastTransferMillis + transferMillis + getVerificationMillis();
+    if (timer.pollExpiry(round, ledger.getLeaderIndex(round), workMillis)
+        || hasRefusedEarlyRound
+        || isLeaderAbsent) {
+      changeRound(round + 1);
     }
   }
 }

@@ -1,67 +1,78 @@
 package org.mixvote.board.consensus;
 
+import java.util.function.LongSupplier;
 import org.mixvote.board.environment.ReplicaContext;
+import org.mixvote.board.health.LeaderHistory;
 import org.mixvote.board.mempool.Mempool;
 import org.mixvote.board.message.VoteStatement;
 import org.mixvote.board.state.BoardTimeouts;
 
 /**
- * Computes round deadlines. The timeout of round 0 follows the duration of recent heights, up to
- * half the censorship timeout, which bounds the delay that a slow leader can cause.
+ * Computes round deadlines. The base timeout follows a quorum's disks and links, and the timeouts
+ * that f + 1 recent leaders missed. So no leader can raise it by being slow.
  */
 final class RoundTimer {
   private static final int DURATION_MULTIPLIER = 3;
-  private static final int DECAY_DIVISOR = 16;
-  private static final int MAXIMUM_DOUBLING_COUNT = 16;
 
   private final ReplicaContext context;
   private final Mempool mempool;
-  private long baseTimeoutMillis;
+  private final LongSupplier heightMillis;
+  private final LeaderHistory history;
   private int startedRound = VoteStatement.NO_ROUND;
   private long roundStartMillis;
+  private long dueMillis = Long.MAX_VALUE;
 
-  /** When the first proposal of this height was due. */
-  private long proposalDueMillis = Long.MAX_VALUE;
+  /** The time for which the timers of this height's earlier rounds ran. */
+  private long failedMillis;
 
-  RoundTimer(ReplicaContext context, Mempool mempool) {
+  /** {@code heightMillis} is the duration of a height that a quorum's disks and links allow. */
+  RoundTimer(ReplicaContext context, Mempool mempool, LongSupplier heightMillis) {
     this.context = context;
     this.mempool = mempool;
-    this.baseTimeoutMillis = context.getTimeouts().roundTimeoutMillis();
+    this.heightMillis = heightMillis;
+    this.history = new LeaderHistory(context);
   }
 
-  /** Starts the timer at the first call for {@code round}, and returns whether it has expired. */
-  boolean pollExpiry(int round) {
+  /**
+   * Starts the timer at the first call for {@code round}, and returns whether it has expired. The
+   * caller must then leave the round.
+   *
+   * @param workMillis the extension for the round's block
+   */
+  boolean pollExpiry(int round, int leaderIndex, long workMillis) {
     if (round != startedRound) {
       startedRound = round;
       roundStartMillis = context.getNowMillis();
     }
-    long dueMillis = round == 0 ? computeFirstProposalMillis() : roundStartMillis;
-    proposalDueMillis = Math.min(proposalDueMillis, dueMillis);
-    return context.pollDeadline(dueMillis + computeTimeoutMillis(round));
+    dueMillis = workMillis + (round == 0 ? computeFirstProposalMillis() : roundStartMillis);
+    if (!context.pollDeadline(dueMillis + computeTimeoutMillis())) {
+      return false;
+    }
+    stopRound();
+    history.recordSlowLeader(leaderIndex, failedMillis);
+    return true;
+  }
+
+  /** Ends the running round, if any. Neither an early end nor a pause inflates later timeouts. */
+  void stopRound() {
+    failedMillis += Math.clamp(context.getNowMillis() - dueMillis, 0, computeTimeoutMillis());
+    dueMillis = Long.MAX_VALUE;
   }
 
   long getRetransmissionIntervalMillis() {
-    return Math.ceilDiv(baseTimeoutMillis, 2);
+    return Math.ceilDiv(computePacingMillis(), 2);
   }
 
   /** Returns how long a leader may delay a proposal and still expect a decision in its round. */
   long getMaximumProposalDelayMillis() {
-    return baseTimeoutMillis / DURATION_MULTIPLIER;
+    return computePacingMillis() / DURATION_MULTIPLIER;
   }
 
   void onHeightDecided() {
-    BoardTimeouts timeouts = context.getTimeouts();
-    long durationMillis = Math.max(0, context.getNowMillis() - proposalDueMillis);
-    long targetMillis =
-        Math.max(
-            DURATION_MULTIPLIER * durationMillis,
-            baseTimeoutMillis - baseTimeoutMillis / DECAY_DIVISOR);
-    baseTimeoutMillis =
-        Math.max(
-            timeouts.roundTimeoutMillis(),
-            Math.min(targetMillis, timeouts.getBroadcastAgeMillis()));
+    stopRound();
+    history.recordHeight(failedMillis < computeMeasuredMillis());
+    failedMillis = 0;
     startedRound = VoteStatement.NO_ROUND;
-    proposalDueMillis = Long.MAX_VALUE;
   }
 
   private long computeFirstProposalMillis() {
@@ -75,14 +86,30 @@ final class RoundTimer {
   }
 
   /**
-   * Doubles per round up to the censorship timeout. Then it grows once per rotation of the leaders,
-   * without a bound, so that it exceeds any message delay in the end.
+   * Doubles per round up to the censorship timeout, and then grows by half, without a bound. Faster
+   * growth would let faulty leaders multiply the length of a disturbance that has just ended.
    */
-  private long computeTimeoutMillis(int round) {
+  private long computeTimeoutMillis() {
+    long doubledMillis = Math.min(failedMillis, context.getTimeouts().censorshipTimeoutMillis());
+    return Math.max(computeBaseMillis(), Math.max(doubledMillis, failedMillis / 2));
+  }
+
+  /** The cap on the history bounds the gap between ticks that f faulty leaders can cause. */
+  private long computeBaseMillis() {
+    return Math.max(
+        computeMeasuredMillis(),
+        Math.min(history.computeLimitMillis(), context.getTimeouts().censorshipTimeoutMillis()));
+  }
+
+  private long computeMeasuredMillis() {
+    return Math.max(
+        context.getTimeouts().roundTimeoutMillis(), DURATION_MULTIPLIER * heightMillis.getAsLong());
+  }
+
+  private long computePacingMillis() {
     BoardTimeouts timeouts = context.getTimeouts();
-    long doubledMillis = baseTimeoutMillis << Math.min(round, MAXIMUM_DOUBLING_COUNT);
-    long capMillis = Math.max(baseTimeoutMillis, timeouts.censorshipTimeoutMillis());
-    int rotationCount = round / context.getReplicaCount();
-    return Math.min(doubledMillis, capMillis) + rotationCount * timeouts.roundTimeoutMillis();
+    return Math.max(
+        timeouts.roundTimeoutMillis(),
+        Math.min(computeBaseMillis(), timeouts.getBroadcastAgeMillis()));
   }
 }

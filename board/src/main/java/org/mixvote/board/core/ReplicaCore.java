@@ -1,10 +1,12 @@
 package org.mixvote.board.core;
 
 import java.util.List;
+import java.util.Optional;
 import org.mixvote.board.consensus.Consensus;
 import org.mixvote.board.environment.PeerTable;
 import org.mixvote.board.environment.ReplicaContext;
 import org.mixvote.board.environment.ReplicaHost;
+import org.mixvote.board.health.LeaderMonitor;
 import org.mixvote.board.health.PeerProber;
 import org.mixvote.board.ledger.CheckpointCertifier;
 import org.mixvote.board.ledger.Ledger;
@@ -13,6 +15,7 @@ import org.mixvote.board.mempool.ForwardSender;
 import org.mixvote.board.mempool.Mempool;
 import org.mixvote.board.mempool.Preverifier;
 import org.mixvote.board.mempool.PreviewVerifier;
+import org.mixvote.board.mempool.RelaySender;
 import org.mixvote.board.mempool.Submissions;
 import org.mixvote.board.message.BlockRequest;
 import org.mixvote.board.message.BlockResponse;
@@ -46,9 +49,11 @@ public final class ReplicaCore {
   private final Ledger ledger;
   private final PeerTable peers;
   private final PeerProber prober;
+  private final LeaderMonitor leaderMonitor;
   private final Mempool mempool;
   private final Submissions submissions;
   private final ForwardSender forwardSender;
+  private final RelaySender relaySender;
   private final ForwardReceiver forwardReceiver;
   private final PreviewVerifier previewVerifier;
   private final Consensus consensus;
@@ -68,13 +73,16 @@ public final class ReplicaCore {
     ledger = Ledger.load(context, stateMachine);
     peers = new PeerTable(context);
     prober = new PeerProber(context, peers, nonce);
+    leaderMonitor = new LeaderMonitor(context, prober::getHeightMillis, ledger.getLeaderIndex(0));
     mempool = new Mempool(context);
     submissions = new Submissions(context, stateMachine, ledger, mempool);
     forwardSender = new ForwardSender(context, mempool);
+    relaySender = new RelaySender(context, mempool);
     Preverifier preverifier = new Preverifier(context.getAuthenticator(), stateMachine);
     forwardReceiver = new ForwardReceiver(context, mempool, preverifier, peers);
     previewVerifier = new PreviewVerifier(context, preverifier);
-    consensus = new Consensus(context, stateMachine, ledger, mempool, forwardReceiver, peers);
+    consensus =
+        new Consensus(context, stateMachine, ledger, mempool, forwardReceiver, peers, prober);
     certifier = new CheckpointCertifier(context, ledger);
     blockServer = new BlockServer(context, ledger);
     blockFetcher = new BlockFetcher(context, ledger, peers, preverifier, this::appendBlocks);
@@ -138,14 +146,24 @@ public final class ReplicaCore {
     rejoin.runStep();
     boolean isVoting = rejoin.getParticipation() == Participation.VOTING;
     certifier.runStep(isVoting);
-    prober.runStep(rejoin.getParticipation());
+    prober.runStep(rejoin.getParticipation(), leaderMonitor.findSuspectedLeader());
     submissions.resolveCertified(certifier.getCertifiedSize());
     if (consensus.findDecidedBlock().isPresent()) {
       context.scheduleImmediateStep();
     } else if (isVoting) {
       consensus.runStep();
     }
-    forwardSender.runStep(ledger.getHeight(), ledger.getLeaderIndex(consensus.getActiveRound()));
+    int leaderIndex = ledger.getLeaderIndex(consensus.getActiveRound());
+    forwardSender.runStep(ledger.getHeight(), leaderIndex);
+    boolean bypassesLeader =
+        !peers.canLead(leaderIndex)
+            || leaderMonitor.findSuspectedLeader().equals(Optional.of(leaderIndex));
+    if (leaderIndex != context.getReplicaIndex()) {
+      relaySender.runStep(
+          ledger.getHeight(),
+          bypassesLeader ? 0 : leaderMonitor.getAllowedWaitMillis(),
+          () -> prober.selectRelays(leaderIndex));
+    }
     // While rounds fail, previews of later blocks would only delay the votes.
     if (consensus.getActiveRound() == 0) {
       forwardSender.sendPreview();
@@ -155,7 +173,7 @@ public final class ReplicaCore {
       previewVerifier.runStep();
     }
     if (!consensus.isPreverifying()) {
-      blockFetcher.runStep();
+      blockFetcher.runStep(bypassesLeader);
     }
     blockServer.runStep();
     return context.takeNextDeadline();
@@ -187,8 +205,9 @@ public final class ReplicaCore {
 
   private void onBlockApplied(CertifiedBlock decided) {
     peers.recordCertificate(decided);
-    submissions.onBlockApplied(decided.block());
+    long oldestSendMillis = submissions.onBlockApplied(decided.block());
+    leaderMonitor.recordBlock(decided.block(), oldestSendMillis, consensus.getVerificationMillis());
     rejoin.onBlockApplied(decided.block());
-    consensus.startNextHeight();
+    consensus.startNextHeight(decided.block());
   }
 }

@@ -19,6 +19,10 @@ public final class MovingMedian {
     value = selectLargest(samples.stream().mapToLong(Long::longValue), samples.size() / 2 + 1);
   }
 
+  public boolean isFull() {
+    return samples.size() == SAMPLE_COUNT;
+  }
+
   public long getValue() {
     return value;
   }

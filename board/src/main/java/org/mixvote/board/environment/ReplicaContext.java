@@ -3,7 +3,9 @@ package org.mixvote.board.environment;
 import java.util.List;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
+import org.mixvote.board.message.Block;
 import org.mixvote.board.message.CertifiedBlock;
+import org.mixvote.board.message.EntryBatch;
 import org.mixvote.board.message.Vote;
 import org.mixvote.board.message.VotePhase;
 import org.mixvote.board.message.VoteStatement;
@@ -88,6 +90,13 @@ public final class ReplicaContext {
   /** Returns the median duration of recent fsyncs. */
   public long getFsyncMillis() {
     return fsyncMillis.getValue();
+  }
+
+  /** Returns the time allowed for sending and storing {@code block}: a round timeout if full. */
+  public long estimateTransferMillis(Block block) {
+    return getTimeouts().roundTimeoutMillis()
+        * block.getEntries().size()
+        / EntryBatch.MAXIMUM_ENTRY_COUNT;
   }
 
   /** Returns an immutable list with one new element for each replica. */

@@ -1,9 +1,11 @@
 package org.mixvote.board.health;
 
 import java.util.LinkedHashSet;
+import java.util.NavigableSet;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.SequencedSet;
+import java.util.TreeSet;
 import org.mixvote.board.environment.MovingMedian;
 import org.mixvote.board.environment.ReplicaContext;
 import org.mixvote.board.message.Probe;
@@ -12,6 +14,7 @@ import org.mixvote.common.Hash;
 /** What the probes of one peer show. A Byzantine peer can choose every value. */
 final class PeerMeasurements {
   private static final int REPLACED_NONCE_COUNT = 4;
+  private static final int MAXIMUM_UNANSWERED_COUNT = 256;
   private static final long DUPLICATE_KEY_TIMEOUT_MILLIS = 60_000;
 
   private final ReplicaContext context;
@@ -24,12 +27,19 @@ final class PeerMeasurements {
   private long sampleMillis = ReplicaContext.DISTANT_PAST_MILLIS;
   private long duplicateKeyMillis = ReplicaContext.DISTANT_PAST_MILLIS;
   private long duplicateKeyCount;
+  private final NavigableSet<Long> unansweredSendMillis = new TreeSet<>();
 
   PeerMeasurements(ReplicaContext context) {
     this.context = context;
   }
 
   void recordProbe(Probe probe) {
+    if (findRecentProbe()
+        .filter(previous -> previous.startNonce().equals(probe.startNonce()))
+        .isEmpty()) {
+      // The peer has just started or returned, so it could not answer earlier.
+      unansweredSendMillis.clear();
+    }
     lastProbe.ifPresent(previous -> compareNonces(previous.startNonce(), probe.startNonce()));
     lastProbe = Optional.of(probe);
     arrivalMillis = context.getNowMillis();
@@ -40,9 +50,25 @@ final class PeerMeasurements {
     return isRecent(arrivalMillis) ? lastProbe : Optional.empty();
   }
 
-  Optional<Probe.Echo> createEcho() {
+  /**
+   * Returns the probes sent after the last echoed one. Unlike a time, it ignores this replica's
+   * pauses.
+   */
+  long getUnansweredCount() {
+    return unansweredSendMillis.size();
+  }
+
+  /** Counts a probe to this peer, and returns its echo. */
+  Optional<Probe.Echo> beginProbe() {
+    if (unansweredSendMillis.size() < MAXIMUM_UNANSWERED_COUNT) {
+      unansweredSendMillis.add(context.getNowMillis());
+    }
     int holdMillis = Math.clamp(context.getNowMillis() - arrivalMillis, 0, Integer.MAX_VALUE);
     return findRecentProbe().map(probe -> new Probe.Echo(probe.sendMillis(), holdMillis));
+  }
+
+  boolean hasAllSamples() {
+    return roundTripMillis.isFull();
   }
 
   OptionalLong findRoundTripMillis() {
@@ -90,6 +116,7 @@ final class PeerMeasurements {
       clockOffsetMillis.addSample(
           peerTimeMillis - context.getHost().getWallTimeMillis() + durationMillis / 2);
       echoedMillis = echo.sendMillis();
+      unansweredSendMillis.headSet(echoedMillis, true).clear();
       sampleMillis = arrivalMillis;
     }
   }

@@ -1,5 +1,6 @@
 package org.mixvote.board.health;
 
+import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
@@ -27,9 +28,11 @@ public final class PeerProber {
   private final PeerTable peers;
   private final Hash startNonce;
   private final List<PeerMeasurements> measurements;
+  private Optional<Integer> suspectedLeaderIndex = Optional.empty();
   private long nextProbeMillis;
   private long heightMillis;
   private long slowHeightMillis = Long.MAX_VALUE;
+  private boolean isSlow;
 
   public PeerProber(ReplicaContext context, PeerTable peers, Hash startNonce) {
     this.context = context;
@@ -42,20 +45,60 @@ public final class PeerProber {
     measurements.get(peerIndex).recordProbe(probe);
   }
 
-  /** Sends probes if they are due. */
-  public void runStep(Participation participation) {
-    if (!context.pollDeadline(nextProbeMillis)) {
+  /** Sends probes if they are due, or if this replica's {@code suspicion} has changed. */
+  public void runStep(Participation participation, Optional<Integer> suspicion) {
+    if (!context.pollDeadline(nextProbeMillis) && suspicion.equals(suspectedLeaderIndex)) {
       return;
     }
+    suspectedLeaderIndex = suspicion;
     nextProbeMillis = context.getNowMillis() + getIntervalMillis();
     updateEstimates();
     streamPeerIndexes()
         .forEach(index -> context.getHost().sendMessage(index, createProbe(index, participation)));
   }
 
+  /**
+   * Returns the duration of a height that this replica's disk and a quorum's disks and links allow.
+   */
+  public long getHeightMillis() {
+    return heightMillis;
+  }
+
+  /** Returns whether f + 1 replicas, and so an honest one, find {@code leaderIndex} too slow. */
+  public boolean isSuspectedByWeakQuorum(int leaderIndex) {
+    Optional<Integer> leader = Optional.of(leaderIndex);
+    int replicaCount = suspectedLeaderIndex.equals(leader) ? 1 : 0;
+    for (PeerMeasurements peer : measurements) {
+      replicaCount +=
+          peer.findRecentProbe().flatMap(Probe::suspectedLeaderIndex).equals(leader) ? 1 : 0;
+    }
+    return replicaCount >= context.getIdentity().getWeakQuorumSize();
+  }
+
+  /**
+   * Returns up to f + 1 followers, preferring near ones that do not suspect {@code leaderIndex}.
+   */
+  public List<Integer> selectRelays(int leaderIndex) {
+    return getStatuses().stream()
+        .filter(peer -> peer.replicaIndex() != leaderIndex && peer.canVote())
+        .sorted(
+            Comparator.comparing((BoardStatus.PeerStatus peer) -> hasSuspicion(peer.replicaIndex()))
+                .thenComparingLong(peer -> peer.roundTripMillis().orElse(Long.MAX_VALUE)))
+        .limit(context.getIdentity().getWeakQuorumSize())
+        .map(BoardStatus.PeerStatus::replicaIndex)
+        .toList();
+  }
+
   /** Returns whether this replica's disk or links are far slower than those of a quorum. */
   public boolean isSlow() {
-    return heightMillis > slowHeightMillis;
+    return isSlow;
+  }
+
+  /** Returns whether a peer's own measurements show that it is slow. */
+  public boolean isSlowPeer(int peerIndex) {
+    return findProbe(peerIndex)
+        .filter(probe -> probe.heightMillis() > slowHeightMillis)
+        .isPresent();
   }
 
   public List<BoardStatus.PeerStatus> getStatuses() {
@@ -64,7 +107,7 @@ public final class PeerProber {
 
   private BoardStatus.PeerStatus getStatus(int peerIndex) {
     PeerMeasurements peer = measurements.get(peerIndex);
-    Optional<Probe> probe = peer.findRecentProbe().filter(_ -> peers.isReachable(peerIndex));
+    Optional<Probe> probe = findProbe(peerIndex);
     return new BoardStatus.PeerStatus(
         peerIndex,
         peers.isReachable(peerIndex),
@@ -73,10 +116,18 @@ public final class PeerProber {
         peer.findRoundTripMillis(),
         peer.findClockOffsetMillis(),
         peer.findFsyncMillis(),
-        probe.isPresent() && probe.get().heightMillis() > slowHeightMillis,
+        isSlowPeer(peerIndex),
         peer.hasDuplicateKey(),
         peer.getDuplicateKeyCount(),
         peers.getInvalidEntryCount(peerIndex));
+  }
+
+  private boolean hasSuspicion(int peerIndex) {
+    return findProbe(peerIndex).flatMap(Probe::suspectedLeaderIndex).isPresent();
+  }
+
+  private Optional<Probe> findProbe(int peerIndex) {
+    return measurements.get(peerIndex).findRecentProbe().filter(_ -> peers.isReachable(peerIndex));
   }
 
   private Probe createProbe(int peerIndex, Participation participation) {
@@ -85,13 +136,14 @@ public final class PeerProber {
         participation,
         context.getNowMillis(),
         context.getHost().getWallTimeMillis(),
-        measurements.get(peerIndex).createEcho(),
+        measurements.get(peerIndex).beginProbe(),
         Math.clamp(context.getFsyncMillis(), 0, Integer.MAX_VALUE),
         Math.clamp(heightMillis, 0, Integer.MAX_VALUE),
-        Optional.empty());
+        suspectedLeaderIndex);
   }
 
   private void updateEstimates() {
+    long previousHeightMillis = heightMillis;
     long delayMillis = selectQuorumValue(PeerMeasurements::findRoundTripMillis) / 2;
     long fsyncMillis =
         Math.max(context.getFsyncMillis(), selectQuorumValue(PeerMeasurements::findFsyncMillis));
@@ -100,17 +152,25 @@ public final class PeerProber {
     LongStream claims =
         streamPeerIndexes()
             .mapToLong(
-                index ->
-                    measurements
-                        .get(index)
-                        .findRecentProbe()
-                        .map(Probe::heightMillis)
-                        .orElse(Integer.MAX_VALUE));
+                index -> findProbe(index).map(Probe::heightMillis).orElse(Integer.MAX_VALUE));
     long quorumMillis =
         MovingMedian.selectLargest(
             LongStream.concat(claims, LongStream.of(heightMillis)),
             context.getIdentity().getWeakQuorumSize());
     slowHeightMillis = 2 * quorumMillis + context.getTimeouts().roundTimeoutMillis() / 2;
+    // An echo waits for the peer's next probe, so two probes can be unanswered on a fast link.
+    long toleratedCount = 2 + Math.ceilDiv(slowHeightMillis, getIntervalMillis());
+    boolean isUnanswered =
+        streamPeerIndexes()
+                .filter(index -> measurements.get(index).getUnansweredCount() > toleratedCount)
+                .count()
+            >= context.getIdentity().getWeakQuorumSize();
+    // The previous estimate gives peers that became slow at the same time an interval to say so.
+    boolean hasSlowHeights =
+        Math.min(previousHeightMillis, heightMillis) > slowHeightMillis
+            && measurements.stream().filter(PeerMeasurements::hasAllSamples).count()
+                >= context.getQuorumSize();
+    isSlow = isUnanswered || hasSlowHeights;
   }
 
   /** Returns the value of the slowest among the 2f fastest peers, or 0 if fewer have one. */

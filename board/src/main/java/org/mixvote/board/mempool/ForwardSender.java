@@ -26,7 +26,7 @@ public final class ForwardSender {
   private static final int RETRANSMISSION_ENTRY_COUNT = 128;
 
   /** The cost of one peer's entries that this replica passes on in a height. */
-  private static final int RELAY_COST_PER_HEIGHT = 256;
+  static final int RELAY_COST_PER_HEIGHT = 256;
 
   private final ReplicaContext context;
   private final Mempool mempool;

@@ -26,6 +26,7 @@ public final class Mempool {
   private final SequencedMap<Hash, PendingEntry> entries = new LinkedHashMap<>();
   private final UnsentEntries unsentEntries;
   private final SequencedSet<PendingEntry> broadcastQueue = new LinkedHashSet<>();
+  private final SequencedSet<PendingEntry> relayQueue = new LinkedHashSet<>();
   private final BitSet nonceSigners = new BitSet();
   private long addedCount;
 
@@ -83,6 +84,7 @@ public final class Mempool {
     if (isLocal) {
 
       broadcastQueue.add(pending);
+      relayQueue.add(pending);
     }
     return true;
   }
@@ -93,6 +95,7 @@ public final class Mempool {
       quotas.get(pending.sourceIndex).release(entry);
       unsentEntries.removeEntry(pending);
       broadcastQueue.remove(pending);
+      relayQueue.remove(pending);
       Preverifier.findNonceSigner(entry).ifPresent(nonceSigners::clear);
     }
   }
@@ -116,6 +119,17 @@ public final class Mempool {
    */
   public void markProposed(PendingEntry pending) {
     unsentEntries.removeEntry(pending);
+  }
+
+  /** Returns the local entries that {@link RelaySender} has not sent, oldest first. */
+  SequencedSet<PendingEntry> getRelayQueue() {
+    return relayQueue;
+  }
+
+  /** Returns {@link PendingEntry#getFirstSendMillis}, or its value for unsent if not pending. */
+  long getFirstSendMillis(Entry entry) {
+    PendingEntry pending = entries.get(entry.getLeafHash());
+    return pending == null ? Long.MAX_VALUE : pending.getFirstSendMillis();
   }
 
   UnsentEntries getUnsentEntries() {

@@ -68,17 +68,23 @@ public final class Submissions {
     }
   }
 
-  /** Must follow the application of {@code block} immediately. */
-  public void onBlockApplied(Block block) {
+  /**
+   * Must follow the application of {@code block} immediately. Returns when this replica sent the
+   * leader the oldest entry that is in the block, or is still pending and valid; {@link
+   * Long#MAX_VALUE} if there is none.
+   */
+  public long onBlockApplied(Block block) {
+    long oldestSendMillis = Long.MAX_VALUE;
     long index = ledger.getSize() - block.getEntries().size();
     for (Entry entry : block.getEntries()) {
+      oldestSendMillis = Math.min(oldestSendMillis, mempool.getFirstSendMillis(entry));
       mempool.remove(entry);
       if (pendingHashes.remove(entry.getLeafHash())) {
         uncertifiedHashesByIndex.put(index, entry.getLeafHash());
       }
       index++;
     }
-    sweepInvalidEntries();
+    return Math.min(oldestSendMillis, sweepInvalidEntries());
   }
 
   /** Reports the submissions that a checkpoint of {@code certifiedSize} covers. */
@@ -92,18 +98,24 @@ public final class Submissions {
     }
   }
 
-  private void sweepInvalidEntries() {
+  /** Returns the earliest time at which one of the entries that it found valid was sent. */
+  private long sweepInvalidEntries() {
+    long oldestSendMillis = Long.MAX_VALUE;
     Map<Entry, Rejection> rejections = new LinkedHashMap<>();
     int validCount = 0;
     for (PendingEntry pending : mempool.getPendingEntries()) {
       Optional<Rejection> rejection = validateEntry(pending.getEntry());
       if (rejection.isPresent()) {
         rejections.put(pending.getEntry(), rejection.get());
-      } else if (++validCount == VALID_ENTRY_COUNT_PER_SWEEP) {
-        break;
+      } else {
+        oldestSendMillis = Math.min(oldestSendMillis, pending.getFirstSendMillis());
+        if (++validCount == VALID_ENTRY_COUNT_PER_SWEEP) {
+          break;
+        }
       }
     }
     rejections.forEach(this::rejectEntry);
+    return oldestSendMillis;
   }
 
   private Optional<Rejection> validateEntry(Entry entry) {

@@ -108,7 +108,8 @@ public final class BlockFetcher {
     return blocks;
   }
 
-  public void runStep() {
+  /** If {@code bypassesLeader}, no proposal is expected, so a lag of one block counts at once. */
+  public void runStep(boolean bypassesLeader) {
     if (isPreverifying) {
       return;
     }
@@ -121,7 +122,7 @@ public final class BlockFetcher {
     }
     for (int offset = 1; offset <= context.getReplicaCount(); offset++) {
       int peerIndex = (requestedPeerIndex + offset) % context.getReplicaCount();
-      if (pollPeer(peerIndex)) {
+      if (pollPeer(peerIndex, bypassesLeader)) {
         sendRequest(peerIndex);
         return;
       }
@@ -129,7 +130,7 @@ public final class BlockFetcher {
   }
 
   /** Returns whether a request to {@code peerIndex} is due. */
-  private boolean pollPeer(int peerIndex) {
+  private boolean pollPeer(int peerIndex, boolean bypassesLeader) {
     long missingBlockCount = peers.getHeight(peerIndex) - ledger.getHeight();
     if (missingBlockCount <= 0 || !peers.isReachable(peerIndex)) {
       return false;
@@ -138,7 +139,8 @@ public final class BlockFetcher {
       laggingHeight = ledger.getHeight();
       lagStartMillis = context.getNowMillis();
     }
-    long graceMillis = missingBlockCount == 1 ? getTimeoutMillis() / GRACE_DIVISOR : 0;
+    long graceMillis =
+        missingBlockCount == 1 && !bypassesLeader ? getTimeoutMillis() / GRACE_DIVISOR : 0;
     return context.pollDeadline(
         Math.max(lagStartMillis + graceMillis, penaltyEndMillis[peerIndex]));
   }

@@ -59,6 +59,12 @@ final class StatusLogger {
           "A peer holds a vote of replica %s that its disk lacks: the disk was rolled back, or the key runs twice. It votes again once the other replicas have logged its nonce"
               .formatted(replicaIndex));
     }
+    if (status.isSlow() != previous.isSlow()) {
+      output.accept(
+          status.isSlow() ? Level.WARN : Level.INFO,
+          "The disk or links of replica %s are %s far slower than a quorum's"
+              .formatted(replicaIndex, status.isSlow() ? "now" : "no longer"));
+    }
     if (status.participation() != previous.participation()
         || status.leaderIndex() != previous.leaderIndex()) {
       output.accept(

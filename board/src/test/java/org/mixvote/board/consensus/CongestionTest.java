@@ -65,7 +65,7 @@ class CongestionTest {
     receiver =
         new ForwardReceiver(
             context, mempool, new Preverifier(context.getAuthenticator(), stateMachine), peers);
-    pacer = new BlockPacer(context, mempool, receiver, new RoundTimer(context, mempool));
+    pacer = new BlockPacer(context, mempool, receiver, new RoundTimer(context, mempool, () -> 0));
   }
 
   @ParameterizedTest

@@ -100,16 +100,61 @@ class PeerProberTest {
   @ParameterizedTest
   @CsvSource({"4, false", "5, true"})
   void replicaIsSlowOnlyIfAQuorumIsFasterWithoutIt(int fastPeerCount, boolean expectedSlow) {
-    for (int index = 1; index <= fastPeerCount; index++) {
-      receiveProbe(index, createProbe(FIRST_NONCE, 340, 60));
+    for (int count = 0; count < 5; count++) {
+      assertThat(prober.isSlow()).isFalse();
+      host.advanceClock(250);
+      for (int index = 1; index <= fastPeerCount; index++) {
+        receiveProbe(index, createProbe(FIRST_NONCE, 340, 60));
+      }
+      sendProbes();
     }
-    sendProbes();
 
     assertThat(prober.isSlow()).isEqualTo(expectedSlow);
   }
 
+  @ParameterizedTest
+  @CsvSource({"0, true", "4, false"})
+  void replicaIsSlowIfItsProbesReachNoQuorum(int answeringPeerCount, boolean expectedSlow) {
+    Probe withoutEcho =
+        new Probe(
+            FIRST_NONCE, Participation.VOTING, 0, 0, Optional.empty(), 0, 60, Optional.empty());
+    for (int count = 0; count < 6; count++) {
+      host.advanceClock(250);
+      for (int index = 1; index < 7; index++) {
+        receiveProbe(
+            index, index <= answeringPeerCount ? createProbe(FIRST_NONCE, 40, 60) : withoutEcho);
+      }
+      sendProbes();
+    }
+
+    assertThat(prober.isSlow()).isEqualTo(expectedSlow);
+  }
+
+  @Test
+  void twoPeersNeitherDeposeTheLeaderNorRaiseTheAllowedHeightDuration() {
+    Probe accusation =
+        new Probe(
+            FIRST_NONCE,
+            Participation.VOTING,
+            0,
+            0,
+            Optional.of(new Probe.Echo(0, 0)),
+            9000,
+            0,
+            Optional.of(6));
+    for (int index = 1; index < 7; index++) {
+      receiveProbe(index, index <= 2 ? accusation : createProbe(FIRST_NONCE, 40, 60));
+    }
+    sendProbes();
+
+    assertThat(prober.getHeightMillis()).isEqualTo(60);
+    assertThat(prober.isSuspectedByWeakQuorum(6)).isFalse();
+    receiveProbe(3, accusation);
+    assertThat(prober.isSuspectedByWeakQuorum(6)).isTrue();
+  }
+
   private void sendProbes() {
-    prober.runStep(Participation.VOTING);
+    prober.runStep(Participation.VOTING, Optional.empty());
   }
 
   private Probe createProbe(Hash nonce, int roundTripMillis, int heightMillis) {

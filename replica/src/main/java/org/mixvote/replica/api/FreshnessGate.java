@@ -4,6 +4,7 @@ import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import org.mixvote.board.Board;
+import org.mixvote.board.state.BoardStatus;
 import org.mixvote.election.state.ElectionState;
 import org.mixvote.replica.status.Availability;
 import org.mixvote.tlog.checkpoint.CertifiedCheckpoint;
@@ -43,6 +44,18 @@ final class FreshnessGate {
       return state.getSnapshot().logSize() >= clientLogSize
           ? handler.handle(request)
           : waitForLogSize(request, clientLogSize).thenCompose(_ -> handler.handle(request));
+    };
+  }
+
+  /** Like {@link #guardHandler}, for a request that waits for consensus. */
+  RouteHandler guardSubmission(RouteHandler handler) {
+    RouteHandler guarded = guardHandler(handler);
+    return request -> {
+      BoardStatus status = board.getStatus();
+      if (status.isReady() && status.isSlow()) {
+        throw new HttpStatusException(503, "slow", Availability.SLOW_DESCRIPTION);
+      }
+      return guarded.handle(request);
     };
   }
 

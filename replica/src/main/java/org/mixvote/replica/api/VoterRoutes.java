@@ -63,7 +63,7 @@ final class VoterRoutes {
             "/v1/ballots",
             MAXIMUM_BALLOT_BODY_BYTE_COUNT,
             createLimit("ballot", MAXIMUM_BALLOT_REQUEST_COUNT),
-            gate.guardHandler(this::castBallot))
+            gate.guardSubmission(this::castBallot))
         .addGet("/v1/ballots/:hash", lookupLimit, gate.guardHandler(runAsLookup(this::findBallot)))
         .addGet(
             "/v1/receipts/:log_index",

@@ -10,6 +10,10 @@ public enum Availability {
   REJOINING("the replica is rejoining the board or catching up"),
   NO_RECENT_TICK("the replica has seen no recent tick, so it may be cut off from the quorum");
 
+  /** Describes a replica that answers queries, but leaves ballots to the others. */
+  public static final String SLOW_DESCRIPTION =
+      "the replica's disk or links are far slower than those of the other replicas";
+
   private final String description;
 
   Availability(String description) {

@@ -19,6 +19,8 @@ final class FaultInjector {
           Fault.ONE_WAY_PARTITION,
           Fault.CLOCK_SKEW,
           Fault.PAUSE,
+          Fault.SLOW_DISK,
+          Fault.SLOW_LINK,
           Fault.CRASH,
           Fault.CRASH_BEFORE_FSYNC,
           Fault.CLUSTER_POWER_LOSS,
@@ -63,6 +65,8 @@ final class FaultInjector {
     for (SimulatedReplica replica : replicas) {
       replica.setClockOffsetMillis(scheduler.drawMillis(-500, 500));
       replica.getDisk().setPowerLossPending(false);
+      replica.setFsyncMillis(0);
+      context.network().setSendDelayMillis(replica.getProcessIndex(), 0);
     }
   }
 
@@ -76,6 +80,11 @@ final class FaultInjector {
               scheduler.drawMillis(
                   -LogChecker.MAXIMUM_CLOCK_OFFSET_MILLIS, LogChecker.MAXIMUM_CLOCK_OFFSET_MILLIS));
       case PAUSE -> replica.pauseProcess(drawDurationMillis());
+      case SLOW_DISK -> replica.setFsyncMillis(scheduler.drawMillis(10, 500));
+      case SLOW_LINK ->
+          context
+              .network()
+              .setSendDelayMillis(replica.getProcessIndex(), scheduler.drawMillis(50, 1000));
       case CRASH -> replica.crashProcess();
       case CLUSTER_POWER_LOSS -> replicas.forEach(SimulatedReplica::crashProcess);
       case CRASH_BEFORE_FSYNC -> {

@@ -38,6 +38,7 @@ public final class SimulatedDisk implements BoardStore {
 
   private final EventScheduler scheduler;
   private final Consumer<Block> blockListener;
+  private final Runnable syncListener;
 
   /** The contents after each write, oldest first. */
   private final List<Version> versions = new ArrayList<>(List.of(Version.ofStalePrefix(0)));
@@ -48,7 +49,8 @@ public final class SimulatedDisk implements BoardStore {
   private int damagedHeight = NO_HEIGHT;
   private boolean isPowerLossPending;
 
-  SimulatedDisk(EventScheduler scheduler, Consumer<Block> blockListener) {
+  SimulatedDisk(EventScheduler scheduler, Consumer<Block> blockListener, Runnable syncListener) {
+    this.syncListener = syncListener;
     this.scheduler = scheduler;
     this.blockListener = blockListener;
   }
@@ -168,6 +170,7 @@ public final class SimulatedDisk implements BoardStore {
       throw new PowerLossException();
     }
     syncedVersionIndex = versions.size() - 1;
+    syncListener.run();
   }
 
   private void restoreVersion(int versionIndex) {

@@ -16,17 +16,34 @@ public final class SimulatedNetwork {
   private static final int MAXIMUM_PROCESS_COUNT =
       SimulationPlan.REPLICA_COUNT + SimulationPlan.TOLERATED_FAULT_COUNT;
 
+  /** Gives the time that a message takes without faults. */
+  @FunctionalInterface
+  public interface LatencyModel {
+    long computeLatencyMillis(int sourceIndex, int destinationIndex, Message message);
+  }
+
   private final EventScheduler scheduler;
   private final List<SimulatedReplica> replicas = new ArrayList<>();
   private final boolean[][] isBlocked = new boolean[MAXIMUM_PROCESS_COUNT][MAXIMUM_PROCESS_COUNT];
   private final long[][] lastArrivalMillis = new long[MAXIMUM_PROCESS_COUNT][MAXIMUM_PROCESS_COUNT];
   private final long maximumLatencyMillis;
   private final int lossPercent;
+  private final long[] sendDelayMillis = new long[MAXIMUM_PROCESS_COUNT];
+  private LatencyModel latencyModel;
 
   public SimulatedNetwork(EventScheduler scheduler) {
     this.scheduler = scheduler;
     this.maximumLatencyMillis = scheduler.drawMillis(2, 60);
     this.lossPercent = 1 << scheduler.drawInteger(6);
+    this.latencyModel = (_, _, _) -> scheduler.drawMillis(1, maximumLatencyMillis);
+  }
+
+  public void setLatencyModel(LatencyModel model) {
+    latencyModel = model;
+  }
+
+  public void setSendDelayMillis(int processIndex, long delayMillis) {
+    sendDelayMillis[processIndex] = delayMillis;
   }
 
   /** Adds {@code replica}, whose process index must be the number of replicas added before. */
@@ -95,7 +112,11 @@ public final class SimulatedNetwork {
 
   private void scheduleDelivery(
       int sourceProcessIndex, SimulatedReplica destination, Message message) {
-    long arrivalMillis = scheduler.getNowMillis() + scheduler.drawMillis(1, maximumLatencyMillis);
+    long arrivalMillis =
+        replicas.get(sourceProcessIndex).getLocalMillis()
+            + sendDelayMillis[sourceProcessIndex]
+            + latencyModel.computeLatencyMillis(
+                sourceProcessIndex, destination.getProcessIndex(), message);
     if (tryFault(Fault.MESSAGE_DELAY, 2)) {
       arrivalMillis += scheduler.drawMillis(100, 2500);
     }

@@ -53,6 +53,8 @@ public final class SimulatedReplica implements ReplicaHost {
   private long startMillis;
   private long clockOffsetMillis;
   private long resumeMillis;
+  private long fsyncMillis;
+  private long syncEndMillis;
   private long nextStepMillis = Long.MAX_VALUE;
 
   public SimulatedReplica(
@@ -68,7 +70,8 @@ public final class SimulatedReplica implements ReplicaHost {
     disk =
         new SimulatedDisk(
             scheduler,
-            block -> context.logChecker().checkDecision(block, context.getTrueTimeMillis()));
+            block -> context.logChecker().checkDecision(block, context.getTrueTimeMillis()),
+            () -> syncEndMillis = getLocalMillis() + fsyncMillis);
     disk.appendBlock(context.election().createCeremonyBlock(context.plan().firstLeaderIndex()));
     // The votes in the certificate of height 0 were never written to this disk.
     disk.writeDiskStatus(new DiskStatus(true, 1));
@@ -111,6 +114,10 @@ public final class SimulatedReplica implements ReplicaHost {
 
   public void setClockOffsetMillis(long offsetMillis) {
     clockOffsetMillis = offsetMillis;
+  }
+
+  public void setFsyncMillis(long durationMillis) {
+    fsyncMillis = durationMillis;
   }
 
   public void pauseProcess(long durationMillis) {
@@ -157,6 +164,7 @@ public final class SimulatedReplica implements ReplicaHost {
     context.traceEvent(() -> "process " + processIndex + " crashes");
     incarnation = null;
     resumeMillis = 0;
+    syncEndMillis = 0;
     nextStepMillis = Long.MAX_VALUE;
     submissions.clear();
     disk.dropUnsyncedWrites();
@@ -168,7 +176,7 @@ public final class SimulatedReplica implements ReplicaHost {
   }
 
   /** Admits {@code entry} as the replica process does. A crash loses {@code callback}. */
-  void submitEntry(Entry entry, Consumer<SubmissionResult> callback) {
+  public void submitEntry(Entry entry, Consumer<SubmissionResult> callback) {
     deliverInput(
         core -> {
           SimulatedStateMachine stateMachine = requireNonNull(incarnation).stateMachine();
@@ -211,7 +219,7 @@ public final class SimulatedReplica implements ReplicaHost {
 
   @Override
   public long getMonotonicMillis() {
-    return scheduler.getNowMillis() - startMillis;
+    return getLocalMillis() - startMillis;
   }
 
   @Override
@@ -268,6 +276,11 @@ public final class SimulatedReplica implements ReplicaHost {
         () -> "process %s refuses %s: %s".formatted(processIndex, proposal.block(), refusal));
   }
 
+  /** Returns the simulation's time, or the end of an fsync that blocks this process. */
+  long getLocalMillis() {
+    return Math.max(scheduler.getNowMillis(), syncEndMillis);
+  }
+
   private void scheduleStep(long timeMillis) {
     if (timeMillis < nextStepMillis) {
       nextStepMillis = timeMillis;
@@ -287,13 +300,14 @@ public final class SimulatedReplica implements ReplicaHost {
     scheduler.scheduleEvent(delayMillis, () -> runAction(expectedStartCount, action));
   }
 
-  /** Drops {@code action} after a crash, and defers it during a pause. */
+  /** Drops {@code action} after a crash, and defers it during a pause or an fsync. */
   private void runAction(int expectedStartCount, Consumer<ReplicaCore> action) {
     if (incarnation == null || startCount != expectedStartCount) {
       return;
     }
-    if (scheduler.getNowMillis() < resumeMillis) {
-      scheduleAction(resumeMillis - scheduler.getNowMillis(), action);
+    long blockedMillis = Math.max(resumeMillis, syncEndMillis) - scheduler.getNowMillis();
+    if (blockedMillis > 0) {
+      scheduleAction(blockedMillis, action);
       return;
     }
     try {
