@@ -15,7 +15,7 @@ a gap of 16.7 s. With offsets of 4.8 s the attacker lost the lead at once.
 
 | Most that a tick adds | Judgement |
 | --- | --- |
-| 3 s | A leader that stands still and then jumps 10 s is credited 3 s |
+| 3 s | A leader that stands still and then jumps 10 s is credited 3 s: 198 s of uptime in 600 s on release 0.1.0 |
 | 2 × skew + tick interval, 11 s | The leader can also propose as round 0 expires, 2 s later, and lose 2 s in 13 |
 | That plus round 0's longest timeout, 13 s | Chosen |
 

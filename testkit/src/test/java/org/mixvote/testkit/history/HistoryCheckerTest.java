@@ -129,7 +129,17 @@ class HistoryCheckerTest {
   @EnumSource(
       value = Check.class,
       mode = EnumSource.Mode.EXCLUDE,
-      names = {"FACTORS_REUSED", "COMPLAINT_UNPROVEN", "REISSUE_UNAUTHORIZED", "REISSUE_INVALID"})
+      names = {
+        "FACTORS_REUSED",
+        "COMPLAINT_UNPROVEN",
+        "REISSUE_UNAUTHORIZED",
+        "REISSUE_INVALID",
+        "CLOSE_CONFIRMATION_UNAUTHORIZED",
+        "CLOSE_CONFIRMATION_INVALID",
+        "EMBARGO_EXTENSION_INVALID",
+        "DECRYPTION_UNDER_EMBARGO",
+        "DEAL_AFTER_CONFIRMATION"
+      })
   void reportsViolation(Check check) throws IOException {
     switch (check) {
       case RECEIPT_INVALID ->
@@ -200,7 +210,14 @@ class HistoryCheckerTest {
       case SECOND_SHUFFLE ->
           appendSend("shuffle_output", event -> event.put("blob_id", OTHER_HASH));
       case SEND_UNRECORDED -> Files.delete(directory.resolve(SENDS));
-      case COMPLAINT_UNPROVEN, REISSUE_UNAUTHORIZED, REISSUE_INVALID ->
+      case COMPLAINT_UNPROVEN,
+          REISSUE_UNAUTHORIZED,
+          REISSUE_INVALID,
+          CLOSE_CONFIRMATION_UNAUTHORIZED,
+          CLOSE_CONFIRMATION_INVALID,
+          EMBARGO_EXTENSION_INVALID,
+          DECRYPTION_UNDER_EMBARGO,
+          DEAL_AFTER_CONFIRMATION ->
           throw new AssertionError("EntryCheckerTest causes this violation");
       case FACTORS_REUSED -> throw new AssertionError("PlantedProofBugTest causes this violation");
     }
