@@ -48,7 +48,10 @@ final class PublicListener implements AutoCloseable {
     Optional<PublicCertificate> files = configuration.publicCertificate();
     DescriptorBudget budget =
         DescriptorBudget.ofProcess(configuration.manifest().getTrustees().size());
-    ListenerLimits limits = ListenerLimits.PUBLIC.withConnections(budget.getPublicLimits());
+    ListenerLimits limits =
+        ListenerLimits.PUBLIC
+            .withConnections(budget.getPublicLimits())
+            .fitToHeap(Runtime.getRuntime().maxMemory());
     HttpServerOptions options =
         new HttpServerOptions().setHost(address.host()).setPort(address.port());
     Optional<ReloadedValue<PublicCertificate.Content>> certificate = Optional.empty();

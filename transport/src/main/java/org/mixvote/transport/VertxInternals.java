@@ -1,6 +1,7 @@
 package org.mixvote.transport;
 
 import io.netty.bootstrap.Bootstrap;
+import io.netty.buffer.Unpooled;
 import io.netty.channel.ChannelFactory;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelOption;
@@ -10,10 +11,12 @@ import io.vertx.core.Closeable;
 import io.vertx.core.Context;
 import io.vertx.core.Future;
 import io.vertx.core.Vertx;
+import io.vertx.core.buffer.Buffer;
 import io.vertx.core.http.HttpConnection;
 import io.vertx.core.impl.transports.NioTransport;
 import io.vertx.core.internal.CloseFuture;
 import io.vertx.core.internal.VertxInternal;
+import io.vertx.core.internal.buffer.BufferInternal;
 import io.vertx.core.net.NetSocket;
 import io.vertx.core.net.TcpConfig;
 import io.vertx.core.net.impl.ConnectionBase;
@@ -37,6 +40,11 @@ public final class VertxInternals {
   /** Closes {@code socket}. Its own method would wait until the peer has read the write queue. */
   public static void abortSocket(NetSocket socket) {
     var _ = ((ConnectionBase) socket).channelHandlerContext().close();
+  }
+
+  /** Returns a buffer that shares {@code bytes}, so that a stalled reader holds no copy of them. */
+  public static Buffer wrapBytes(byte[] bytes) {
+    return BufferInternal.buffer(Unpooled.wrappedBuffer(bytes));
   }
 
   public static Context createEventLoopContext(Vertx vertx) {

@@ -22,7 +22,6 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
-import java.util.concurrent.atomic.LongAdder;
 import java.util.function.Supplier;
 import org.mixvote.transport.Futures;
 import org.mixvote.transport.VertxFactory;
@@ -53,7 +52,7 @@ public final class HttpListener {
   private final Router router;
   private final HttpServerOptions serverOptions;
   private final ConnectionTable connections;
-  private final LongAdder abortedTransferCount = new LongAdder();
+  private final TransferMonitor transferMonitor;
   private final List<HttpServer> servers = new CopyOnWriteArrayList<>();
   private volatile String deploymentId = "";
   private volatile int port;
@@ -64,6 +63,8 @@ public final class HttpListener {
     this.serverOptions = serverOptions;
     this.vertx = vertx;
     this.connections = new ConnectionTable(limits.connections());
+    this.transferMonitor =
+        new TransferMonitor(limits.maximumTransferCount(), limits.transferTimeout());
   }
 
   /**
@@ -136,7 +137,7 @@ public final class HttpListener {
   /** Returns the number of refused or evicted connections and aborted transfers, by reason. */
   public Map<String, Long> getRefusalCounts() {
     Map<String, Long> counts = connections.getRefusalCounts();
-    counts.put("slow_transfer", abortedTransferCount.sum());
+    counts.put("slow_transfer", transferMonitor.getAbortedCount());
     return counts;
   }
 
@@ -168,11 +169,7 @@ public final class HttpListener {
   }
 
   private Future<HttpServer> startServer(SocketAddress address, ListenerLimits limits) {
-    TransferMonitor transferMonitor =
-        new TransferMonitor(
-            limits.maximumTransferCount() / limits.eventLoopCount(),
-            limits.transferTimeout(),
-            abortedTransferCount);
+
     vertx.setPeriodic(
         limits.transferTimeout().dividedBy(10).toMillis(),
         _ -> transferMonitor.abortExpiredTransfers());

@@ -18,6 +18,12 @@ public record ListenerLimits(
     Duration transferTimeout) {
   private static final int PROCESSOR_COUNT = Runtime.getRuntime().availableProcessors();
 
+  /** Twice the estimated size of a connection whose TLS and HTTP buffers are full. */
+  private static final int HEAP_BYTES_PER_CONNECTION = 128 << 10;
+
+  /** Twice the largest headers and public request body. */
+  private static final int HEAP_BYTES_PER_TRANSFER = 32 << 10;
+
   /** A node replaces these connection limits with those of its own budget. */
   private static final DescriptorBudget DEFAULT_BUDGET =
       new DescriptorBudget(DescriptorBudget.RECOMMENDED_DESCRIPTOR_LIMIT, 1);
@@ -36,6 +42,21 @@ public record ListenerLimits(
           Duration.ofSeconds(60));
   public static final ListenerLimits ADMIN =
       new ListenerLimits(1, DescriptorBudget.ADMIN_LIMITS, 64, Duration.ofSeconds(30));
+
+  /** Returns these limits, reduced so that clients cannot fill a heap of {@code heapByteCount}. */
+  public ListenerLimits fitToHeap(long heapByteCount) {
+    int count =
+        Math.clamp(heapByteCount / HEAP_BYTES_PER_CONNECTION, 2, connections.maximumCount());
+    return new ListenerLimits(
+        eventLoopCount,
+        new ConnectionLimits(
+            count,
+            Math.min(connections.maximumHandshakeCount(), count / 2),
+            connections.maximumCountPerKey(),
+            connections.idleTimeout()),
+        Math.clamp(heapByteCount / HEAP_BYTES_PER_TRANSFER, 1, maximumTransferCount),
+        transferTimeout);
+  }
 
   public ListenerLimits withConnections(ConnectionLimits limits) {
     return new ListenerLimits(eventLoopCount, limits, maximumTransferCount, transferTimeout);

@@ -90,7 +90,7 @@ public final class RequestLimit {
                         .filter(holder -> holder.hasTransferredFor(STALLED_TRANSFER_DURATION)));
     if (displaced.isPresent()) {
       releasePermit(displaced.get());
-      displaced.get().scheduleAbort();
+      displaced.get().revokeTransfer();
       holders.addItem(exchange.getClient(), exchange);
     }
     return displaced.isPresent();

@@ -42,6 +42,7 @@ final class ServerExchange {
   private final ClientId client;
   private @Nullable RequestLimit permitSource;
   private volatile long transferStartNanos;
+  private boolean isTransferring;
   private boolean hasEnded;
   private Buffer body = Buffer.buffer(0);
   private boolean isReading = true;
@@ -65,8 +66,8 @@ final class ServerExchange {
   }
 
   /** Aborts the current transfer, unless it ends first. Thread-safe. */
-  void scheduleAbort() {
-    context.runOnContext(_ -> transferMonitor.abortTransfer(this));
+  void revokeTransfer() {
+    transferMonitor.abortTransfer(this);
   }
 
   void serveRoute(Route route, Map<String, String> pathParameters) {
@@ -115,11 +116,18 @@ final class ServerExchange {
     if (request.method().equals(HttpMethod.HEAD)) {
       return output.putHeader("content-length", Integer.toString(response.getBody().length)).end();
     }
-    return output.end(Buffer.buffer(response.getBody()));
+    return output.end(VertxInternals.wrapBytes(response.getBody()));
   }
 
-  /** Disconnects a client that sends or receives too slowly. */
-  void abortTransfer() {
+  /** Disconnects a client that sends or receives too slowly. Thread-safe. */
+  void scheduleAbort() {
+    context.runOnContext(_ -> abortTransfer());
+  }
+
+  private void abortTransfer() {
+    if (!isTransferring) {
+      return;
+    }
     stopReading();
     releaseResources();
     if (request.version() == HttpVersion.HTTP_2 && !request.response().ended()) {
@@ -206,7 +214,13 @@ final class ServerExchange {
 
   private void startTransfer() {
     transferStartNanos = System.nanoTime();
+    isTransferring = true;
     transferMonitor.addTransfer(this);
+  }
+
+  private void endTransfer() {
+    isTransferring = false;
+    transferMonitor.removeTransfer(this);
   }
 
   private void acquirePermit(RequestLimit limit) {
@@ -228,12 +242,12 @@ final class ServerExchange {
     if (isReading) {
       isReading = false;
       body = Buffer.buffer(0);
-      transferMonitor.removeTransfer(this);
+      endTransfer();
     }
   }
 
   private void releaseResources() {
-    transferMonitor.removeTransfer(this);
+    endTransfer();
     releasePermit();
     if (!hasEnded) {
       hasEnded = true;

@@ -1,29 +1,33 @@
 package org.mixvote.transport.http;
 
 import java.time.Duration;
+import java.util.Optional;
 import java.util.concurrent.atomic.LongAdder;
 import org.mixvote.transport.admission.FairShareTable;
 
 /**
- * Tracks the exchanges of one event loop that wait for their client to send or receive a body.
+ * Tracks the exchanges of one listener that wait for their client to send or receive a body.
  *
- * <p>At capacity the heaviest client's oldest transfer is aborted.
+ * <p>At capacity the heaviest client's oldest transfer is aborted. Thread-safe.
  */
 final class TransferMonitor {
   private final int capacity;
   private final Duration timeout;
-  private final LongAdder abortedCount;
+  private final LongAdder abortedCount = new LongAdder();
   private final FairShareTable<ServerExchange> transfers = new FairShareTable<>();
 
-  TransferMonitor(int capacity, Duration timeout, LongAdder abortedCount) {
+  TransferMonitor(int capacity, Duration timeout) {
     this.capacity = capacity;
     this.timeout = timeout;
-    this.abortedCount = abortedCount;
+  }
+
+  long getAbortedCount() {
+    return abortedCount.sum();
   }
 
   void addTransfer(ServerExchange exchange) {
     if (transfers.countItems() >= capacity) {
-      abortTransfer(transfers.findHeaviestItem().orElseThrow());
+      transfers.findHeaviestItem().ifPresent(this::abortTransfer);
     }
     transfers.addItem(exchange.getClient(), exchange);
   }
@@ -36,16 +40,15 @@ final class TransferMonitor {
   void abortTransfer(ServerExchange exchange) {
     if (transfers.removeItem(exchange)) {
       abortedCount.increment();
-      exchange.abortTransfer();
+      exchange.scheduleAbort();
     }
   }
 
   void abortExpiredTransfers() {
-    while (transfers
-        .findOldestItem()
-        .filter(oldest -> oldest.hasTransferredFor(timeout))
-        .isPresent()) {
-      abortTransfer(transfers.findOldestItem().orElseThrow());
-    }
+    Optional<ServerExchange> expired;
+    do {
+      expired = transfers.findOldestItem().filter(oldest -> oldest.hasTransferredFor(timeout));
+      expired.ifPresent(this::abortTransfer);
+    } while (expired.isPresent());
   }
 }

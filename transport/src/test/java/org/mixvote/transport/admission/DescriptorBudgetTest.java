@@ -8,6 +8,7 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.mixvote.transport.http.ListenerLimits;
 
 class DescriptorBudgetTest {
   @ParameterizedTest
@@ -26,6 +27,15 @@ class DescriptorBudgetTest {
             .mapToInt(ConnectionLimits::countDescriptors)
             .sum();
     assertThat(limit - socketCount).isGreaterThanOrEqualTo(256 + 20L * trusteeCount);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"256, 2048, 8192", "12288, 50000, 16384"})
+  void smallHeapReducesThePublicListener(
+      long heapMebibytes, int connectionCount, int transferCount) {
+    ListenerLimits limits = ListenerLimits.PUBLIC.fitToHeap(heapMebibytes << 20);
+    assertThat(limits.connections().maximumCount()).isEqualTo(connectionCount);
+    assertThat(limits.maximumTransferCount()).isEqualTo(transferCount);
   }
 
   @Test
