@@ -154,3 +154,14 @@ require_go() {
   echo "mixvote: skipping the Go example: it needs golang-go and golang-golang-x-mod-dev" >&2
   return 1
 }
+
+# Exports MIXVOTE_NGINX. Fails, with a message, unless nginx is or can be installed.
+require_nginx() {
+  local PATH="$PATH:/usr/sbin:$toolchain_directory/debian/usr/sbin"
+  has_command nginx || unpack_apt_package nginx || true
+  MIXVOTE_NGINX=$(command -v nginx) || {
+    echo "mixvote: skipping the reverse proxy's configuration: it needs nginx" >&2
+    return 1
+  }
+  export MIXVOTE_NGINX
+}

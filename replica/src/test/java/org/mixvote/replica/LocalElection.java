@@ -192,7 +192,7 @@ final class LocalElection implements AutoCloseable {
     resources.close();
   }
 
-  private static List<Address> findFreeAddresses(int count) throws IOException {
+  static List<Address> findFreeAddresses(int count) throws IOException {
     List<Address> freeAddresses = new ArrayList<>();
     try (ResourceStack sockets = new ResourceStack()) {
       while (freeAddresses.size() < count) {

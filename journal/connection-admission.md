@@ -1,0 +1,35 @@
+# Connection admission
+
+## Problem
+
+Release 0.1.0 counted connections by address, after the handshake, and refused the newest. Reviews and a load test of that release found:
+
+- one mixer with four addresses could fill a node listener, and 49 addresses a public one;
+- 22,000 idle connections ended a replica with a limit of 20,000 descriptors, and so did 15,000 counted ones, because handshakes and
+  closing sockets were not counted;
+- past the handshake capacity, throughput fell to nothing, probably because the oldest unfinished handshake was closed after its cryptography;
+- Netty logged the address of a voter whose connection had been refused;
+- 4 to 64 addresses could hold all permits of the downloads, the status, the page or officials' entries.
+
+## Decisions
+
+No option below was timed; `HandshakeBenchmark` measures the result.
+
+| Question | Chosen | Rejected, and why |
+| --- | --- | --- |
+| Where to count | In `accept`, until the selector has released the descriptor | Vert.x's connection handler runs after the handshake. Netty's close event precedes the release, which the JDK defers to the next selection |
+| Who loses at a limit | The heaviest client of the heaviest network, in one `FairShareTable` for every table and queue | A fixed share for each address is too small for a NAT and too large for 49 attackers |
+| Work that cannot be evicted | A reserve for networks that hold almost nothing | Admitting whoever is below an equal share: the shares 1/2, 1/3 and 1/4 let three more networks fill the reserve |
+| Unauthenticated handshakes on node listeners | Addresses at which no key last authenticated are one network | Fairness by network alone: an IPv6 /32 has 65,536 networks, each lighter than an honest peer with 16 connections |
+| Handshake overload | A queue before TLS on each event loop, which gets half of its time | Queueing only the first read: a client would send one byte, and the rest past the queue. A rate limit depends on the certificate and the machine |
+| Addresses in logs | The channel reports the wildcard address to all libraries | Log levels or redaction depend on each library's messages and on the backend |
+| Stalled readers | Their permits are revocable after 1 s or 5 s | Releasing the permit before the transfer needs a byte budget, whose aborts would hit honest auditors at once |
+| A rehearsal's tiles | `no-cache` with an entity tag | The election id in the path would make the served layout differ from an archive's. Blobs, which are most of the bytes, stay immutable |
+| The status | Cached only above 100 requests a second | Always caching would let a command miss its own entry |
+
+## Limits
+
+- Several hundred networks can fill a reserve; for public downloads, 64 can.
+- A client shares the fate of an attacker in its own /24 or /48.
+- Requests on established connections are parsed in order of arrival, so a flood of them still costs event-loop time.
+- A restarted node knows no peer's address until that peer has completed one handshake.

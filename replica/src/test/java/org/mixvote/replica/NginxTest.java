@@ -1,0 +1,185 @@
+package org.mixvote.replica;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.mixvote.replica.LocalElection.TIMEOUT;
+import static org.mixvote.replica.LocalElection.getError;
+
+import io.vertx.core.http.HttpClientOptions;
+import io.vertx.core.http.HttpServerOptions;
+import io.vertx.core.http.HttpVersion;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.Socket;
+import java.net.URI;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.condition.EnabledIfEnvironmentVariable;
+import org.junit.jupiter.api.io.TempDir;
+import org.mixvote.client.receipt.ReceiptCheck;
+import org.mixvote.client.receipt.ReceiptChecker;
+import org.mixvote.client.receipt.ReceiptStatus;
+import org.mixvote.client.voting.BallotReceipt;
+import org.mixvote.client.voting.VoterClient;
+import org.mixvote.election.entry.Reschedule;
+import org.mixvote.election.participant.Address;
+import org.mixvote.election.testing.TestElection;
+import org.mixvote.transport.admission.ClientId;
+import org.mixvote.transport.admission.TrustedProxies;
+import org.mixvote.transport.http.HttpEndpoint;
+import org.mixvote.transport.http.HttpListener;
+import org.mixvote.transport.http.ListenerLimits;
+import org.mixvote.transport.http.RequestLimit;
+import org.mixvote.transport.http.Response;
+import org.mixvote.transport.http.Router;
+
+/** Runs the supplied configuration in nginx, with only its ports and directories replaced. */
+@EnabledIfEnvironmentVariable(named = "MIXVOTE_NGINX", matches = ".+")
+@Timeout(300)
+class NginxTest {
+  private static final int MAXIMUM_BYTE_COUNT = 1 << 20;
+
+  private LocalElection local;
+  private Process nginx;
+  private Address upstream;
+  private URI plainUrl;
+  private HttpEndpoint tlsEndpoint;
+
+  @BeforeEach
+  @Timeout(120)
+  void startNginx(@TempDir Path directory) throws Exception {
+    local = new LocalElection(directory, 1);
+    upstream = local.getAddresses().replicas().getFirst().publicListener();
+    List<Address> addresses = LocalElection.findFreeAddresses(2);
+    plainUrl = URI.create("http://" + addresses.getLast());
+    Path log = directory.resolve("nginx.log");
+    nginx =
+        new ProcessBuilder(
+                System.getenv("MIXVOTE_NGINX"),
+                "-p",
+                directory.toString(),
+                "-c",
+                writeConfiguration(directory, addresses).toString())
+            .redirectErrorStream(true)
+            .redirectOutput(log.toFile())
+            .start();
+    HttpClientOptions options =
+        new HttpClientOptions()
+            .setTrustAll(true)
+            .setUseAlpn(true)
+            .setProtocolVersion(HttpVersion.HTTP_2);
+    tlsEndpoint =
+        HttpEndpoint.open(
+            local.getVertx(), URI.create("https://" + addresses.getFirst()), options, 1);
+    while (requestPath("/").handle((_, failure) -> failure instanceof IOException).join()) {
+      assertThat(nginx.isAlive()).as(Files.readString(log)).isTrue();
+      Thread.sleep(50);
+    }
+  }
+
+  @AfterEach
+  void stopNginx() throws InterruptedException {
+    nginx.destroyForcibly().waitFor();
+    local.close();
+  }
+
+  @Test
+  void carriesAnElectionAndKeepsOnlyItsBlobs() throws IOException {
+    TestElection election = local.getElection();
+    Replica replica = local.startReplica(0);
+    local.startMixer();
+    VoterClient client =
+        VoterClient.connect(local.getVertx(), election.getManifest(), List.of(plainUrl));
+    BallotReceipt receipt = LocalElection.saveBallot(client, local.buildBallot(client, 0, 1));
+    byte[] closingEntry = election.signReschedule(new Reschedule(0, 0, 0)).toEntry();
+    tlsEndpoint.post("/v1/entries", closingEntry, MAXIMUM_BYTE_COUNT, TIMEOUT).join();
+    client.waitForOutcome(TIMEOUT).join();
+    assertThat(new ReceiptChecker(client).checkReceipts(List.of(receipt), TIMEOUT).join())
+        .extracting(ReceiptCheck::status)
+        .containsExactly(ReceiptStatus.COUNTED);
+
+    Response manifest = requestPath("/manifest.json").join();
+    assertThat(manifest.getBody()).isEqualTo(election.getManifest().toBytes());
+    assertThat(manifest.getHeader("strict-transport-security")).isPresent();
+    assertThat(requestPath("/v1/status").join().getBody()).startsWith('{');
+    List<String> paths =
+        List.of(
+            "/blob/" + election.getRoll().getReference().id() + "/0",
+            "/tile/0/000.p/1",
+            "/manifest.json");
+    assertThat(paths).extracting(path -> getError(requestPath(path))).containsOnly("none");
+    replica.close();
+    assertThat(paths)
+        .extracting(path -> getError(requestPath(path)))
+        .containsExactly("none", "502 http_error", "502 http_error");
+  }
+
+  @Test
+  void statesTheClientAddressInPlaceOfAForgedOne() throws IOException {
+    CompletableFuture<ClientId> client = new CompletableFuture<>();
+    Router router =
+        new Router()
+            .addGet(
+                "/",
+                new RequestLimit("client", 1),
+                request -> {
+                  client.complete(request.getClientId());
+                  return CompletableFuture.completedFuture(Response.ofNoContent());
+                });
+    HttpListener.start(
+            local.getVertx(),
+            new HttpServerOptions().setHost(upstream.host()).setPort(upstream.port()),
+            router,
+            ListenerLimits.PUBLIC,
+            TrustedProxies.parse(List.of("127.0.0.1"), TrustedProxies.Header.X_FORWARDED_FOR))
+        .join();
+
+    InetAddress source = InetAddress.ofLiteral("127.9.8.7");
+    try (Socket socket =
+        new Socket(InetAddress.ofLiteral(plainUrl.getHost()), plainUrl.getPort(), source, 0)) {
+      socket
+          .getOutputStream()
+          .write(
+              "GET / HTTP/1.0\r\nX-Forwarded-For: 192.0.2.1\r\n\r\n"
+                  .getBytes(StandardCharsets.UTF_8));
+      socket.getInputStream().readAllBytes();
+    }
+    assertThat(client).isCompletedWithValue(ClientId.ofAddress(source));
+  }
+
+  private CompletableFuture<Response> requestPath(String path) {
+    return tlsEndpoint.get(path, MAXIMUM_BYTE_COUNT, TIMEOUT);
+  }
+
+  /** The second listener has no TLS, for the clients that trust only public authorities. */
+  private Path writeConfiguration(Path directory, List<Address> addresses) throws Exception {
+    PublicCertificate certificate = TestCertificates.createCertificate(directory);
+    String site =
+        Files.readString(Path.of("../deploy/nginx/mixvote.conf"))
+            .replace("listen 443", "listen " + addresses.getFirst())
+            .replace("listen [::]:443 ssl http2", "listen " + addresses.getLast())
+            .replace("127.0.0.1:8080", upstream.toString())
+            .replace("/var/lib/nginx", directory.toString())
+            .replace("/etc/mixvote/fullchain.pem", certificate.certificateChainFile().toString())
+            .replace("/etc/mixvote/privkey.pem", certificate.privateKeyFile().toString());
+    return Files.writeString(
+        directory.resolve("nginx.conf"),
+        """
+        daemon off; master_process off; pid nginx.pid; error_log stderr;
+        events {}
+        http {
+          access_log off;
+          client_body_temp_path body; proxy_temp_path proxy;
+          fastcgi_temp_path fastcgi; scgi_temp_path scgi; uwsgi_temp_path uwsgi;
+          %s
+        }
+        """
+            .formatted(site));
+  }
+}
