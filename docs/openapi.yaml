@@ -64,6 +64,28 @@ paths:
         "404": {$ref: "#/components/responses/Absent"}
         "503": {$ref: "#/components/responses/Unavailable"}
         default: {$ref: "#/components/responses/Failure"}
+  /v1/times/{log_index}:
+    get:
+      operationId: findTime
+      tags: [voting]
+      summary: Return the time of the block that holds the entry at this index
+      parameters:
+        - {name: log_index, in: path, required: true, schema: {$ref: "#/components/schemas/Count"}}
+        - $ref: "#/components/parameters/LogSize"
+      responses:
+        "200":
+          description: This replica's unsigned answer, in epoch milliseconds
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [time_ms]
+                properties:
+                  time_ms: {$ref: "#/components/schemas/Count"}
+        "400": {$ref: "#/components/responses/Malformed"}
+        "404": {$ref: "#/components/responses/NotFound"}
+        "503": {$ref: "#/components/responses/Unavailable"}
+        default: {$ref: "#/components/responses/Failure"}
   /v1/credentials/{roll_index}:
     get:
       operationId: getCredential

@@ -115,7 +115,8 @@ class OpenApiTest {
     get("findBallot", 400, "x");
     get("findBallot", 404, UNKNOWN_HASH);
     sendRequest("findBallot", 503, AHEAD, EMPTY, UNKNOWN_HASH);
-    for (String operationId : List.of("findReceipt", "getCredential", "getCredentials")) {
+    for (String operationId :
+        List.of("findReceipt", "findTime", "getCredential", "getCredentials")) {
       sendRequest(operationId, 200, "?log_size=1&nonce=" + UNKNOWN_HASH, EMPTY, 0, 2);
       get(operationId, 400, "x", 2);
       get(operationId, 404, 1_000_000, 2);

@@ -69,6 +69,7 @@ final class VoterRoutes {
             "/v1/receipts/:log_index",
             lookupLimit,
             gate.guardHandler(runAsLookup(this::findReceipt)))
+        .addGet("/v1/times/:log_index", lookupLimit, gate.guardHandler(runAsLookup(this::findTime)))
         .addGet(
             "/v1/credentials/:roll_index",
             createLimit("credential", MAXIMUM_LOOKUP_REQUEST_COUNT),
@@ -174,6 +175,11 @@ final class VoterRoutes {
                 "absent",
                 "log index " + logIndex + " is beyond the log of size " + logSize,
                 details));
+  }
+
+  private CompletableFuture<Response> findTime(Request request) {
+    return CompletableFuture.completedFuture(
+        EntryTime.readTime(board, request.getLongPathParameter("log_index")).toResponse());
   }
 
   private CompletableFuture<Response> readCredentials(
