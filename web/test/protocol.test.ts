@@ -4,12 +4,7 @@ import { test } from "node:test";
 import type { Board } from "../src/client/board";
 import { checkReceipt } from "../src/client/receipt-check";
 import { encryptAnswers, signBallot } from "../src/protocol/ballot";
-import {
-  computeFingerprint,
-  formatOpening,
-  openDraft,
-  parseOpening,
-} from "../src/protocol/challenge";
+import { computeFingerprint, formatOpening, parseOpening } from "../src/protocol/challenge";
 import { parseCheckpoint } from "../src/protocol/checkpoint";
 import { deriveCredential } from "../src/protocol/credential";
 import { base64, hex, utf8ToBytes } from "../src/protocol/encoding";
@@ -45,18 +40,22 @@ for (const [index, vector] of vectors.ballots.entries()) {
         .entry,
       entry,
     );
-    assert.equal(formatOpening(draft), vector.opening);
+    assert.equal(formatOpening(election, { ...draft, answers: vector.answers }), vector.opening);
   });
 
   test(`opens ballot ${index} only with its randomness and the election key`, () => {
-    const draft = parseOpening(vector.opening);
-    assert.deepEqual(openDraft(context, draft), vector.answers);
-    assert.equal(computeFingerprint(election, draft.ciphertext), vector.fingerprint);
-    assert.throws(() => openDraft(context, { ...draft, randomness: 1n }), {
-      check: "challenge.randomness",
-    });
-    assert.throws(() => openDraft({ election, electionKey: GENERATOR }, draft), {
-      check: "challenge.plaintext",
+    const { answers, randomness } = parseOpening(election, vector.opening.toLowerCase());
+    const repeatEncryption = (key: typeof GENERATOR, scalar: bigint) =>
+      computeFingerprint(
+        election,
+        encryptAnswers({ election, electionKey: key }, answers, scalar).ciphertext,
+      );
+    assert.deepEqual(answers, vector.answers);
+    assert.equal(repeatEncryption(context.electionKey, randomness), vector.fingerprint);
+    assert.notEqual(repeatEncryption(context.electionKey, 1n), vector.fingerprint);
+    assert.notEqual(repeatEncryption(GENERATOR, randomness), vector.fingerprint);
+    assert.throws(() => parseOpening({ ...election, id: new Uint8Array(32) }, vector.opening), {
+      check: "challenge.election",
     });
   });
 

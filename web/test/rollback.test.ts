@@ -3,7 +3,7 @@ import assert from "node:assert/strict";
 import { test, type TestContext } from "node:test";
 import { setImmediate } from "node:timers/promises";
 import { type Agreement, Board } from "../src/client/board";
-import { QueryError } from "../src/client/replicas";
+import { QueryError, ReplicaPool } from "../src/client/replicas";
 import type { Checkpoint } from "../src/protocol/checkpoint";
 import {
   base64,
@@ -80,7 +80,10 @@ async function queryShorterLog(
       { status: 404 },
     );
   });
-  const answer = new Board(election, ["0", "1", "2", "3"]).lookUpCredential(0, certifyLog(9));
+  const answer = new Board(election, new ReplicaPool(["0", "1", "2", "3"])).lookUpCredential(
+    0,
+    certifyLog(9),
+  );
   const settlement = Promise.allSettled([answer]);
   while (!(await Promise.race([settlement, setImmediate(false)]))) context.mock.timers.tick(100);
   return answer;

@@ -2,11 +2,11 @@ import assert from "node:assert/strict";
 import { test } from "node:test";
 import { selectStatus, type Status } from "../src/client/status";
 
-function createStatus(phase: Status["phase"], logSize: number): Status {
-  return { phase, replica: { log_size: logSize } } as Status;
+function createStatus(phase: Status["phase"], timeMs: number): Status {
+  return { phase, board_time_ms: timeMs } as Status;
 }
 
-test("one replica can neither announce a phase nor win with its log size", () => {
+test("one replica can neither announce a phase nor win with its board time", () => {
   const statuses = [
     createStatus("finished", 99),
     createStatus("voting", 98),

@@ -12,7 +12,7 @@ import {
 } from "../protocol/encoding";
 import { generateRandomBytes } from "../protocol/group";
 import { decodeElection, type Election } from "../protocol/manifest";
-import { EMPTY_TREE, isConsistent } from "../protocol/merkle";
+import { EMPTY_TREE, hashLeaf, isConsistent } from "../protocol/merkle";
 import {
   computeTrackingCode,
   parseReceipt,
@@ -25,11 +25,14 @@ import {
   type CredentialRecord,
   type CredentialsContent,
   decodeStatement,
+  type LoggedBallot,
   type Statement,
 } from "../protocol/statement";
-import { parseJson, queryReplicas } from "./replicas";
+import { parseJson } from "./http";
+import { ReplicaPool } from "./replicas";
 
 const RETRACTION_TIMEOUT_MS = 5000;
+const ENTRY_TIME_TIMEOUT_MS = 8000;
 
 /** Statements of f + 1 replicas: with equal content, or of a log that has forked. */
 export interface Agreement {
@@ -44,6 +47,7 @@ export type CastOutcome = { receipt: Receipt } | { refusalCode: string };
 interface BoardRequest {
   path: string;
   body?: Uint8Array;
+  signal?: AbortSignal;
   /** The checkpoint that the answer must extend; by default the newest verified one. */
   base?: Checkpoint;
   acceptsReceipt?(receipt: Receipt): boolean;
@@ -62,11 +66,12 @@ export class Board {
 
   constructor(
     readonly election: Election,
-    readonly replicaUrls: string[],
+    readonly replicas: ReplicaPool,
   ) {}
 
   static async connect(electionId: Uint8Array, replicaUrls: string[]): Promise<Board> {
-    const election = await queryReplicas(replicaUrls, {
+    const replicas = new ReplicaPool(replicaUrls);
+    const election = await replicas.runQuery({
       path: "/manifest.json",
       handleResponse({ status, body }) {
         requireCheck(status === 200, "response", `status is ${status}, expected 200`);
@@ -75,7 +80,7 @@ export class Board {
       isPermanentError: (error) =>
         error instanceof VerificationError && error.check === "manifest.id",
     });
-    return new Board(election, replicaUrls);
+    return new Board(election, replicas);
   }
 
   async fetchCredential(rollIndex: number): Promise<CredentialView> {
@@ -87,10 +92,11 @@ export class Board {
   }
 
   /** Sends the same bytes until they are saved or finally refused. After an error they may still count. */
-  async castBallot(ballot: Ballot): Promise<CastOutcome> {
+  async castBallot(ballot: Ballot, signal?: AbortSignal): Promise<CastOutcome> {
     const answer = await this.requestAnswer({
       path: "/v1/ballots",
       body: ballot.entry,
+      signal,
       acceptsReceipt: (receipt) => equalBytes(receipt.entry, ballot.entry),
       acceptsStatement: ({ content }) =>
         content.type === "absence" &&
@@ -104,14 +110,52 @@ export class Board {
 
   async findReceipt(trackingCode: string): Promise<Receipt | undefined> {
     const { code, logIndex } = parseTrackingCode(trackingCode);
+    const receipt = await this.findBallotReceipt(logIndex);
+    return receipt && computeTrackingCode(receipt) === code ? receipt : undefined;
+  }
+
+  /** Returns the receipt of a ballot that a credential statement names. */
+  async fetchReceipt({ hash, logIndex }: LoggedBallot): Promise<Receipt> {
+    const receipt = await this.findBallotReceipt(logIndex);
+    requireCheck(
+      receipt && equalBytes(hashLeaf(receipt.entry), hash),
+      "log.fork",
+      `log index ${logIndex} does not hold the stated ballot`,
+    );
+    return receipt;
+  }
+
+  /** Returns the time of an entry's block, if f + 1 replicas report the same one. It is unsigned. */
+  findEntryTimeMs(logIndex: number): Promise<number | undefined> {
+    const { weakQuorumSize } = this.election;
+    const timesByUrl = new Map<string, number>();
+    return this.replicas
+      .runQuery({
+        path: `/v1/times/${logIndex}`,
+        parallelism: weakQuorumSize,
+        timeoutMs: ENTRY_TIME_TIMEOUT_MS,
+        isRetried: false,
+        handleResponse({ body }, url) {
+          const timeMs = parseJson<{ time_ms: number }>(body).time_ms;
+          requireCheck(Number.isSafeInteger(timeMs), "response", "expected an integer time_ms");
+          const equalTimes = [...timesByUrl.set(url, timeMs).values()].filter(
+            (other) => other === timeMs,
+          );
+          return equalTimes.length >= weakQuorumSize ? timeMs : undefined;
+        },
+      })
+      .catch(() => undefined);
+  }
+
+  private async findBallotReceipt(logIndex: number): Promise<Receipt | undefined> {
     const answer = await this.requestAnswer({
       path: `/v1/receipts/${logIndex}`,
       acceptsReceipt: (receipt) => receipt.logIndex === logIndex,
       acceptsStatement: ({ content, logSize }) => content.type === "logSize" && logSize <= logIndex,
     });
-    return "entry" in answer && isBallotEntry(answer.entry) && computeTrackingCode(answer) === code
-      ? answer
-      : undefined;
+    if ("entry" in answer) return isBallotEntry(answer.entry) ? answer : undefined;
+    getContent(answer, "logSize");
+    return undefined;
   }
 
   lookUpCredential(rollIndex: number, base?: Checkpoint): Promise<Agreement> {
@@ -180,31 +224,34 @@ export class Board {
     };
 
     const laggingUrls = new Set<string>();
-    return queryReplicas<Receipt | Agreement>(this.replicaUrls, {
-      path: `${request.path}?log_size=${base.size}&nonce=${hex.encode(nonce)}`,
-      body: request.body,
-      parallelism: request.acceptsReceipt ? 1 : election.weakQuorumSize,
-      handleResponse(response, url) {
-        const body = parseJson<AnswerBody>(response.body);
-        if (body.error === "behind") laggingUrls.add(url);
-        if (body.receipt) return handleReceipt(body.receipt, body.consistency_proof ?? "");
-        requireCheck(body.statement, "response", "expected a receipt or a statement");
-        return handleStatement(decodeStatement(election, base64.decode(body.statement)));
-      },
-    }).catch((error: unknown) => {
-      // At most f replicas can lag behind a checkpoint.
-      if (laggingUrls.size < election.weakQuorumSize) throw error;
-      return this.collectRetractions(base).catch(() => Promise.reject(error));
-    });
+    return this.replicas
+      .runQuery<Receipt | Agreement>({
+        path: `${request.path}?log_size=${base.size}&nonce=${hex.encode(nonce)}`,
+        body: request.body,
+        signal: request.signal,
+        parallelism: request.acceptsReceipt ? 1 : election.weakQuorumSize,
+        handleResponse(response, url) {
+          const body = parseJson<AnswerBody>(response.body);
+          if (body.error === "behind") laggingUrls.add(url);
+          if (body.receipt) return handleReceipt(body.receipt, body.consistency_proof ?? "");
+          requireCheck(body.statement, "response", "expected a receipt or a statement");
+          return handleStatement(decodeStatement(election, base64.decode(body.statement)));
+        },
+      })
+      .catch((error: unknown) => {
+        // At most f replicas can lag behind a checkpoint.
+        if (laggingUrls.size < election.weakQuorumSize) throw error;
+        return this.collectRetractions(base).catch(() => Promise.reject(error));
+      });
   }
 
   private collectRetractions(checkpoint: Checkpoint): Promise<Agreement> {
     const { election } = this;
     const nonce = hex.encode(computeRollbackNonce(checkpoint));
     const retractionsByReplica = new Map<number, Statement>();
-    return queryReplicas<Agreement>(this.replicaUrls, {
+    return this.replicas.runQuery<Agreement>({
       path: `/v1/receipts/${checkpoint.size - 1}?log_size=0&nonce=${nonce}`,
-      parallelism: this.replicaUrls.length,
+      parallelism: this.replicas.urls.length,
       timeoutMs: RETRACTION_TIMEOUT_MS,
       handleResponse(response) {
         const body = parseJson<AnswerBody>(response.body);

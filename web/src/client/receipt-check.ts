@@ -9,6 +9,14 @@ export interface ReceiptCheck {
   status: "saved" | "replaced" | "counted" | "notCounted" | "contradicted";
   /** The text of the evidence file, if the status is "contradicted". */
   evidence?: string;
+  stage?: CredentialsContent["stage"];
+  /** When the ballot was logged, if known. */
+  timeMs?: number;
+}
+
+/** Returns the status of a credential's current ballot. */
+export function getBallotStatus(stage: CredentialsContent["stage"]): ReceiptCheck["status"] {
+  return stage === "counted" || stage === "notCounted" ? stage : "saved";
 }
 
 export async function checkReceipt(board: Board, receipt: Receipt): Promise<ReceiptCheck> {
@@ -33,7 +41,7 @@ export async function checkReceipt(board: Board, receipt: Receipt): Promise<Rece
     return reportContradiction(agreement);
   const { stage, records } = agreement.content as CredentialsContent;
   if (equalBytes(records[0]!.currentBallot!.hash, ballot.hash)) {
-    return { status: stage === "counted" || stage === "notCounted" ? stage : "saved" };
+    return { status: getBallotStatus(stage), stage };
   }
   // A later ballot must not hide the loss of this one, so it has to be found in the log too.
   const answer = await board.lookUpBallot(ballot, statement.checkpoint);

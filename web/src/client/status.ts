@@ -1,16 +1,17 @@
 /** The replicas' unsigned status documents (docs/http-api.md), for display only. */
 import * as schema from "valibot";
-import { hex } from "../protocol/encoding";
-import type { Board } from "./board";
-import { parseJson, sendRequest } from "./replicas";
+import { hex, requireCheck } from "../protocol/encoding";
+import type { Election } from "../protocol/manifest";
+import { parseJson } from "./http";
 
-const STATUS_TIMEOUT_MS = 8000;
 const MAXIMUM_DATE_MS = 8.64e15;
 const PHASES = [
   "key_ceremony",
   "awaiting_opening",
   "voting",
+  "suspended",
   "mixing",
+  "embargoed",
   "decryption",
   "finished",
 ] as const;
@@ -21,7 +22,10 @@ const integer = schema.pipe(
   schema.minValue(0),
   schema.maxValue(MAXIMUM_DATE_MS),
 );
-const node = schema.object({ role: schema.picklist(["mixer", "replica"]), index: integer });
+/** A node must not be able to publish free text through its alarm. */
+const checkName = schema.fallback(schema.pipe(schema.string(), schema.regex(/^[\w.]{1,40}$/)), "?");
+const role = schema.picklist(["mixer", "replica"]);
+const node = schema.object({ role, index: integer });
 const statusSchema = schema.object({
   format_version: schema.literal(1),
   election_id: schema.string(),
@@ -68,6 +72,24 @@ const statusSchema = schema.object({
     since_time_ms: integer,
     next_step: schema.string(),
   }),
+  health: schema.object({
+    nodes: schema.array(
+      schema.object({
+        node,
+        state: schema.picklist(["ready", "not_ready", "unreachable", "other_election"]),
+        alarm: schema.nullish(checkName),
+      }),
+    ),
+    margins: schema.array(
+      schema.object({
+        threshold: schema.picklist(["voting", "ceremony", "shuffle", "decryption"]),
+        role,
+        available_count: integer,
+        required_count: integer,
+        member_count: integer,
+      }),
+    ),
+  }),
   result: schema.nullish(
     schema.object({
       outcome: schema.picklist(["certified", "too_few_ballots"]),
@@ -84,28 +106,40 @@ const statusSchema = schema.object({
 export type Status = schema.InferOutput<typeof statusSchema>;
 export type TrusteeId = schema.InferOutput<typeof node>;
 
-/** Returns undefined unless the replica sends a well-formed document of this election. */
-export async function fetchStatus(board: Board, replicaUrl: string): Promise<Status | undefined> {
-  try {
-    const { body } = await sendRequest(
-      `${replicaUrl}/v1/status`,
-      AbortSignal.timeout(STATUS_TIMEOUT_MS),
-    );
-    const status = schema.parse(statusSchema, parseJson(body));
-    return status.election_id === hex.encode(board.election.id) ? status : undefined;
-  } catch {
-    return undefined;
-  }
+export function decodeStatus(election: Election, body: Uint8Array): Status {
+  const status = schema.parse(statusSchema, parseJson(body));
+  requireCheck(
+    status.election_id === hex.encode(election.id),
+    "status.election",
+    "the status is of another election",
+  );
+  return status;
+}
+
+/** A finished election needs no running board. */
+export function isAvailable({ phase, replica }: Status): boolean {
+  return phase === "finished" || replica.availability === "ready";
+}
+
+/** Returns the part of a document that the page shows only if f + 1 replicas report it. */
+export function getClaim({ phase, open_time_ms, close_time_ms, result, waiting }: Status): string {
+  return JSON.stringify([
+    phase,
+    open_time_ms,
+    close_time_ms,
+    result,
+    result && waiting.since_time_ms,
+  ]);
 }
 
 /**
- * Returns the median document, by log size, of the largest group with one phase and result. A
- * group needs `minimumCount` documents, so that f replicas cannot announce a result.
+ * Returns the median document, by board time, of the largest group with one claim. A group needs
+ * `minimumCount` documents, so that f replicas cannot announce a result.
  */
 export function selectStatus(statuses: Status[], minimumCount: number): Status | undefined {
-  const claims = statuses.map(({ phase, result }) => JSON.stringify([phase, result]));
+  const claims = statuses.map(getClaim);
   const groups = claims.map((claim) => statuses.filter((_, index) => claims[index] === claim));
   const [group = []] = groups.sort((first, second) => second.length - first.length);
-  group.sort((first, second) => first.replica.log_size - second.replica.log_size);
-  return group.length >= minimumCount ? group[Math.floor(group.length / 2)] : undefined;
+  group.sort((first, second) => first.board_time_ms - second.board_time_ms);
+  return group.length >= minimumCount ? group[Math.floor((group.length - 1) / 2)] : undefined;
 }

@@ -1,57 +1,45 @@
-import { useLayoutEffect, useState } from "preact/hooks";
+import { useLayoutEffect, useMemo, useRef, useState } from "preact/hooks";
 import { Board } from "../client/board";
 import { hex } from "../protocol/encoding";
-import { CheckSection } from "./check/check-section";
-import { OpeningSection } from "./check/opening-section";
 import { Heading, Outcome } from "./components/layout";
+import { useTask } from "./components/use-task";
 import { Frame } from "./frame";
 import { buildFragment, consumeFragment, resolveConnection } from "./location";
-import { useTask } from "./problem";
-import type { SectionProperties } from "./section";
+import { SectionRouter } from "./section-router";
 import { SetupScreen } from "./setup-screen";
-import { saveLanguage } from "./storage";
-import { getLanguage, getText, selectLanguage } from "./text";
-import { VoteSection } from "./vote/vote-section";
-import { WatchSection } from "./watch/watch-section";
+import { loadLanguage, saveLanguage } from "./storage";
+import { getText, type MessageKey, selectLanguage } from "./text";
 
-const SECTIONS = new Map(
-  Object.entries({
-    vote: VoteSection,
-    check: CheckSection,
-    test: OpeningSection,
-    watch: WatchSection,
-  }),
-);
+const TRANSIENT_PROBLEMS: MessageKey[] = [
+  "error.interrupted",
+  "error.offline",
+  "error.unreachable",
+];
+const RECONNECT_DELAY_MS = 10_000;
 
-/** Each change of the fragment starts a new visit, which discards all codes and choices. */
 export function Application() {
-  const [visit, setVisit] = useState(() => ({ index: 0, parameters: consumeFragment() }));
-  const startVisit = () =>
-    setVisit(({ index }) => ({ index: index + 1, parameters: consumeFragment() }));
-  useLayoutEffect(() => {
-    addEventListener("hashchange", startVisit);
-    // The back/forward cache would otherwise keep a voter signed in.
-    addEventListener("pageshow", (event) => event.persisted && startVisit());
-  }, []);
-  return (
-    <ElectionPage
-      key={buildFragment({})}
-      visitIndex={visit.index}
-      parameters={visit.parameters}
-      onReset={startVisit}
-    />
-  );
+  const [parameters, setParameters] = useState(consumeFragment);
+  useLayoutEffect(() => addEventListener("hashchange", () => setParameters(consumeFragment())), []);
+  return <ElectionPage key={buildFragment({})} parameters={parameters} />;
 }
 
-function ElectionPage({
-  visitIndex,
-  parameters,
-  onReset,
-}: Omit<SectionProperties, "board"> & { visitIndex: number }) {
+function ElectionPage({ parameters }: { parameters: URLSearchParams }) {
   const [board, setBoard] = useState<Board | "unconfigured">();
-  const [, setLanguage] = useState(getLanguage);
+  const election = board instanceof Board ? board.election : undefined;
   const { problem, runTask } = useTask();
-  const page = parameters.get("page") ?? "vote";
+
+  // The voter's choice precedes the letter's language, which precedes the browser's.
+  const [chosenLanguage, setChosenLanguage] = useState({ tag: "" });
+  const preferredTag = useRef("");
+  useMemo(() => {
+    preferredTag.current = loadLanguage() || parameters.get("lang") || preferredTag.current;
+    selectLanguage([preferredTag.current, ...navigator.languages], election?.manifest);
+  }, [chosenLanguage, parameters, election]);
+
+  function changeLanguage(tag: string): void {
+    saveLanguage(tag);
+    setChosenLanguage({ tag });
+  }
 
   const connectToBoard = () =>
     runTask(async () => {
@@ -63,12 +51,11 @@ function ElectionPage({
       );
     });
   useLayoutEffect(() => void connectToBoard(), []);
-
-  function changeLanguage(language: string): void {
-    selectLanguage([language]);
-    saveLanguage(language);
-    setLanguage(getLanguage());
-  }
+  useLayoutEffect(() => {
+    if (!problem || !TRANSIENT_PROBLEMS.includes(problem.key)) return undefined;
+    const timer = setTimeout(connectToBoard, RECONNECT_DELAY_MS * (1 + Math.random()));
+    return () => clearTimeout(timer);
+  }, [problem]);
 
   function renderContent() {
     if (problem) {
@@ -83,14 +70,13 @@ function ElectionPage({
     }
     if (board === undefined) return <Heading>{getText("loading")}</Heading>;
     if (board === "unconfigured") return <SetupScreen parameters={parameters} />;
-    const Section = SECTIONS.get(page) ?? VoteSection;
-    return <Section key={visitIndex} board={board} parameters={parameters} onReset={onReset} />;
+    return <SectionRouter board={board} parameters={parameters} />;
   }
 
   return (
     <Frame
-      election={board instanceof Board ? board.election : undefined}
-      page={page}
+      election={election}
+      page={parameters.get("page") ?? "vote"}
       onLanguageChange={changeLanguage}
     >
       {renderContent()}

@@ -3,7 +3,7 @@ import { hex } from "../protocol/encoding";
 import type { Election } from "../protocol/manifest";
 import { CodeValue } from "./components/layout";
 import { buildFragment } from "./location";
-import { getLanguage, getText, LANGUAGES, localizeText } from "./text";
+import { getLanguage, getLanguageName, getText, listLanguages, localizeText } from "./text";
 
 const NAVIGATION_PAGES = ["vote", "check", "watch"] as const;
 
@@ -27,9 +27,9 @@ export function Frame({ election, page, onLanguageChange, children }: FramePrope
               value={getLanguage()}
               onChange={(event) => onLanguageChange(event.currentTarget.value)}
             >
-              {Object.entries(LANGUAGES).map(([tag, { name }]) => (
+              {listLanguages().map((tag) => (
                 <option key={tag} value={tag} lang={tag}>
-                  {name}
+                  {getLanguageName(tag)}
                 </option>
               ))}
             </select>
@@ -44,6 +44,7 @@ export function Frame({ election, page, onLanguageChange, children }: FramePrope
                   key={target}
                   href={buildFragment({ page: target })}
                   aria-current={target === page ? "page" : undefined}
+                  onClick={(event) => target === page && event.preventDefault()}
                 >
                   {getText(`navigation.${target}`)}
                 </a>
@@ -63,7 +64,16 @@ export function Frame({ election, page, onLanguageChange, children }: FramePrope
       <footer>
         <div class="container">
           <p>{getText("footer")}</p>
-          {election && <CodeValue label="electionId" value={hex.encode(election.id)} />}
+          {election && (
+            <>
+              <p>
+                {getText("footer.office", {
+                  names: election.manifest.registrars.map(({ name }) => name).join(", "),
+                })}
+              </p>
+              <CodeValue label="electionId" value={hex.encode(election.id)} />
+            </>
+          )}
         </div>
       </footer>
     </>

@@ -1,5 +1,6 @@
 /** The URL fragment, which selects the election and the page, and can carry codes. */
-import { parseJson, QUERY_TIMEOUT_MS, QueryError, sendRequest } from "../client/replicas";
+import { parseJson, sendRequest } from "../client/http";
+import { QUERY_TIMEOUT_MS, QueryError } from "../client/replicas";
 import { requireCheck } from "../protocol/encoding";
 import { removeSeparators } from "../protocol/typed-code";
 
@@ -36,11 +37,13 @@ export function consumeFragment(): URLSearchParams {
   return parameters;
 }
 
-/** Returns a URL for another device, which cannot open a local copy and gets a replica's page. */
-export function buildSharedUrl(replicaUrls: string[], values: Record<string, string>): string {
-  const base =
-    location.protocol === "file:" ? `${replicaUrls[0]}/` : location.origin + location.pathname;
-  return base + buildFragment(values);
+export function isLocalCopy(): boolean {
+  return location.protocol === "file:";
+}
+
+/** Returns the value of `key` if `text` is a pasted link that has one, and otherwise `text`. */
+export function extractLinkedCode(text: string, key: string): string {
+  return new URLSearchParams(text.split("#")[1]).getAll(key).find(Boolean) ?? text;
 }
 
 export function parseElectionId(text: string): string | undefined {
@@ -58,13 +61,15 @@ export function parseReplicaUrls(texts: string[]): string[] | undefined {
 }
 
 async function fetchHostConfiguration(): Promise<HostConfiguration> {
-  if (location.protocol === "file:") return {};
+  if (isLocalCopy()) return {};
   const { status, body } = await sendRequest(
     "election.json",
     AbortSignal.timeout(QUERY_TIMEOUT_MS),
-  );
+  ).catch((error: unknown) => {
+    throw new QueryError([error], "the request for election.json failed", false);
+  });
   if (status === 429 || status >= 500)
-    throw new QueryError([], `election.json has status ${status}`);
+    throw new QueryError([], `election.json has status ${status}`, true);
   let host: HostConfiguration;
   try {
     host = parseJson(body);
@@ -91,5 +96,10 @@ export async function resolveConnection(): Promise<Connection | undefined> {
   const host = await fetchHostConfiguration();
   const electionId = parseElectionId(fragment.get("election") ?? host.election_id ?? "");
   const replicaUrls = parseReplicaUrls(host.replicas ?? fragment.getAll("replica"));
+  requireCheck(
+    electionId || !fragment.has("election"),
+    "link.election",
+    "the link's election id is not 64 hexadecimal digits",
+  );
   return electionId && replicaUrls ? { electionId, replicaUrls } : undefined;
 }

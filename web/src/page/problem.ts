@@ -1,5 +1,4 @@
 /** What a screen tells the user when a step fails. */
-import { useState } from "preact/hooks";
 import { QueryError } from "../client/replicas";
 import { VerificationError } from "../protocol/encoding";
 import {
@@ -25,16 +24,25 @@ const MESSAGES_BY_CHECK: Record<string, MessageKey> = {
   randomness: "error.randomness",
   "log.fork": "error.log.fork",
   "manifest.id": "error.manifest.id",
+  "link.election": "error.link",
 };
 
 function findMessage(error: unknown): MessageKey | undefined {
   return error instanceof VerificationError ? MESSAGES_BY_CHECK[error.check] : undefined;
 }
 
-function convertToProblem(error: unknown): Problem {
+/** Attributes a failure to the election only if one of its servers was reached. */
+export function explainFailure(isConnected: boolean): MessageKey {
+  if (isConnected) return "error.interrupted";
+  return globalThis.navigator?.onLine === false ? "error.offline" : "error.unreachable";
+}
+
+export function convertToProblem(error: unknown): Problem {
   if (error instanceof Problem) return error;
   if (error instanceof QueryError)
-    return new Problem(error.errors.map(findMessage).find(Boolean) ?? "error.unreachable");
+    return new Problem(
+      error.errors.map(findMessage).find(Boolean) ?? explainFailure(error.isConnected),
+    );
   return new Problem(findMessage(error) ?? "error.unexpected");
 }
 
@@ -60,21 +68,4 @@ export function requireValidCode(format: CodeFormat, text: string, field: string
     () => parseCode(format, text),
     new Problem(actual === expected ? "code.typo" : "code.length", field, { actual, expected }),
   );
-}
-
-/** The state of a screen's asynchronous step. */
-export function useTask() {
-  const [state, setState] = useState<{ isRunning: boolean; problem?: Problem }>({
-    isRunning: false,
-  });
-  async function runTask(task: () => Promise<void>): Promise<void> {
-    setState({ isRunning: true });
-    try {
-      await task();
-      setState({ isRunning: false });
-    } catch (error) {
-      setState({ isRunning: false, problem: convertToProblem(error) });
-    }
-  }
-  return { ...state, runTask };
 }

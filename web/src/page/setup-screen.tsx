@@ -1,4 +1,4 @@
-import { Field, Form } from "./components/form";
+import { Field, TaskForm } from "./components/form";
 import { Heading } from "./components/layout";
 import { parseElectionId, parseReplicaUrls } from "./location";
 import { Problem } from "./problem";
@@ -20,7 +20,7 @@ export function SetupScreen({ parameters }: { parameters: URLSearchParams }) {
     <>
       <Heading>{getText("setup.title")}</Heading>
       <p>{getText("setup.introduction")}</p>
-      <Form submitLabel="continue" onSubmit={openElection}>
+      <TaskForm submitLabel="continue" onSubmit={openElection}>
         <Field
           name="election"
           label={getText("electionId")}
@@ -32,7 +32,7 @@ export function SetupScreen({ parameters }: { parameters: URLSearchParams }) {
           hint={getText("setup.replicasHint")}
           inputMode="url"
         />
-      </Form>
+      </TaskForm>
     </>
   );
 }

@@ -1,13 +1,5 @@
-/**
- * What outlives a reload: signed ballots until they have an outcome, and this tab's receipt and
- * language. Ballots and receipts are public data, without a choice or a code.
- */
-import { type Ballot, decodeBallot } from "../protocol/ballot";
-import { hex } from "../protocol/encoding";
-import type { Election } from "../protocol/manifest";
-import { parseReceipt, type Receipt } from "../protocol/receipt";
-
-const LANGUAGE_KEY = "mixvote/v1/language";
+/** The browser's storage. It holds public data only, without a choice or a code. */
+const KEY_PREFIX = "mixvote/v1/";
 
 /** A browser may deny storage; voting then works for as long as the page stays open. */
 export function accessStorage<T>(action: () => T): T | undefined {
@@ -18,52 +10,57 @@ export function accessStorage<T>(action: () => T): T | undefined {
   }
 }
 
-function getReceiptKey(election: Election): string {
-  return `mixvote/v1/${hex.encode(election.id)}/receipt`;
+/** The keys under `prefix` of a Web Storage area. After any failure it continues in memory. */
+export class StorageArea {
+  private readonly writtenValues = new Map<string, string>();
+  private readonly prefix: string;
+  private hasFailed = false;
+
+  constructor(
+    private readonly getStorage: () => Storage,
+    prefix = "",
+  ) {
+    this.prefix = KEY_PREFIX + prefix;
+  }
+
+  readValues(): Map<string, string> {
+    const readStorage = (storage: Storage) =>
+      new Map(
+        Array.from({ length: storage.length }, (_, index) => storage.key(index) ?? "")
+          .filter((key) => key.startsWith(this.prefix))
+          .map((key) => [key.slice(this.prefix.length), storage.getItem(key) ?? ""]),
+      );
+    return this.runAction(readStorage) ?? this.writtenValues;
+  }
+
+  /** An undefined `value` deletes the key. */
+  writeValue(key: string, value: string | undefined): void {
+    if (value === undefined) {
+      this.writtenValues.delete(key);
+      this.runAction((storage) => storage.removeItem(this.prefix + key));
+    } else {
+      this.writtenValues.set(key, value);
+      this.runAction((storage) => storage.setItem(this.prefix + key, value));
+    }
+  }
+
+  private runAction<T>(action: (storage: Storage) => T): T | undefined {
+    try {
+      return this.hasFailed ? undefined : action(this.getStorage());
+    } catch {
+      this.hasFailed = true;
+      return undefined;
+    }
+  }
 }
 
-/** Each ballot has its own key, so that tabs do not overwrite each other's. */
-function getPendingKey(election: Election, ballotHash: Uint8Array = new Uint8Array()): string {
-  return `mixvote/v1/${hex.encode(election.id)}/pending/${hex.encode(ballotHash)}`;
-}
+const preferences = new StorageArea(() => localStorage);
 
-export function savePendingBallot(election: Election, ballot: Ballot): void {
-  accessStorage(() =>
-    localStorage.setItem(getPendingKey(election, ballot.hash), hex.encode(ballot.entry)),
-  );
-}
-
-export function loadPendingBallots(election: Election): Ballot[] {
-  const readBallots = () =>
-    Object.entries<string>(localStorage)
-      .filter(([key]) => key.startsWith(getPendingKey(election)))
-      .map(([, entry]) => decodeBallot(hex.decode(entry)));
-  return accessStorage(readBallots) ?? [];
-}
-
-export function deletePendingBallot(election: Election, ballot: Ballot): void {
-  accessStorage(() => localStorage.removeItem(getPendingKey(election, ballot.hash)));
-}
-
-export function saveReceipt(election: Election, receipt: Receipt): void {
-  accessStorage(() => sessionStorage.setItem(getReceiptKey(election), receipt.text));
-}
-
-export function loadReceipt(election: Election): Receipt | undefined {
-  return accessStorage(() => {
-    const text = sessionStorage.getItem(getReceiptKey(election));
-    return text === null ? undefined : parseReceipt(election, text);
-  });
-}
-
-export function deleteReceipt(election: Election): void {
-  accessStorage(() => sessionStorage.removeItem(getReceiptKey(election)));
-}
-
-export function saveLanguage(language: string): void {
-  accessStorage(() => sessionStorage.setItem(LANGUAGE_KEY, language));
+/** All tabs share the language, because a phone opens each letter in a new one. */
+export function saveLanguage(language: string | undefined): void {
+  preferences.writeValue("language", language);
 }
 
 export function loadLanguage(): string {
-  return accessStorage(() => sessionStorage.getItem(LANGUAGE_KEY)) ?? "";
+  return preferences.readValues().get("language") ?? "";
 }

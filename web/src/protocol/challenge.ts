@@ -1,21 +1,34 @@
-/** Benaloh's challenge: a second device opens a ciphertext that is then never cast. */
-import { base64urlnopad } from "@scure/base";
-import { decodeAnswers } from "./answers";
-import type { BallotContext, BallotDraft } from "./ballot";
-import { ByteReader, computeHash, concatBytes, encodeLabel, requireCheck } from "./encoding";
+/** Benaloh's challenge: a second device repeats the encryption of a ballot that is then never cast. */
+import { base32crockford } from "@scure/base";
 import {
-  encodePoint,
-  encodeScalar,
-  GENERATOR,
-  POINT_BYTE_COUNT,
-  readPoint,
-  readScalar,
-} from "./group";
+  ByteReader,
+  computeHash,
+  concatBytes,
+  encodeLabel,
+  equalBytes,
+  requireCheck,
+} from "./encoding";
+import { encodeScalar, readScalar, SCALAR_FIELD } from "./group";
 import type { Election } from "./manifest";
-import { encodePrefix, formatInGroups } from "./typed-code";
+import {
+  type CodeFormat,
+  encodePrefix,
+  formatCode,
+  formatInGroups,
+  normalizeSymbols,
+  parseCode,
+} from "./typed-code";
 
-const FORMAT_VERSION = 1;
+const FORMAT_VERSION = 2;
+const HEADER_BYTE_COUNT = 3;
+const CHECKSUM_LENGTH = 4;
 const FINGERPRINT_LENGTH = 24;
+
+/** What determines a ciphertext, given the election key. */
+export interface Opening {
+  randomness: bigint;
+  answers: number[];
+}
 
 /** The commitment that a voter sees before deciding to cast or to challenge. */
 export function computeFingerprint(election: Election, ciphertext: Uint8Array): string {
@@ -27,30 +40,39 @@ export function computeFingerprint(election: Election, ciphertext: Uint8Array): 
   );
 }
 
-export function formatOpening(draft: BallotDraft): string {
-  return base64urlnopad.encode(
-    concatBytes(Uint8Array.of(FORMAT_VERSION), draft.ciphertext, encodeScalar(draft.randomness)),
+function createCodeFormat(payloadLength: number): CodeFormat {
+  return { payloadLength, checksumLength: CHECKSUM_LENGTH, checksumLabel: "test-code-checksum" };
+}
+
+export function getTestCodeFormat({ manifest }: Election): CodeFormat {
+  const byteCount = HEADER_BYTE_COUNT + SCALAR_FIELD.BYTES + manifest.questions.length;
+  return createCodeFormat(Math.ceil((8 * byteCount) / 5));
+}
+
+function encodeHeader(election: Election): Uint8Array {
+  return Uint8Array.of(FORMAT_VERSION, ...election.id.subarray(0, HEADER_BYTE_COUNT - 1));
+}
+
+export function formatOpening(election: Election, { randomness, answers }: Opening): string {
+  const bytes = concatBytes(
+    encodeHeader(election),
+    encodeScalar(randomness),
+    Uint8Array.from(answers),
   );
+  return formatCode(getTestCodeFormat(election), base32crockford.encode(bytes));
 }
 
-export function parseOpening(text: string): BallotDraft {
-  const symbols = text.replace(/\s/g, "");
-  requireCheck(/^[\w-]{132}$/.test(symbols), "encoding", "expected 132 characters of base64url");
-  const reader = new ByteReader(base64urlnopad.decode(symbols));
-  requireCheck(reader.readUint(1) === FORMAT_VERSION, "encoding", "expected format version 1");
-  return { ciphertext: reader.readBytes(2 * POINT_BYTE_COUNT), randomness: readScalar(reader) };
-}
-
-/** Returns the answers that `draft` encrypts under the election key. */
-export function openDraft({ election, electionKey }: BallotContext, draft: BallotDraft): number[] {
-  const reader = new ByteReader(draft.ciphertext);
+/** The checksum is verified at any length, because another election's code may have another. */
+export function parseOpening(election: Election, text: string): Opening {
+  const format = createCodeFormat(Math.max(1, normalizeSymbols(text).length - CHECKSUM_LENGTH));
+  const reader = new ByteReader(base32crockford.decode(parseCode(format, text)));
   requireCheck(
-    readPoint(reader).equals(GENERATOR.multiplyUnsafe(draft.randomness)),
-    "challenge.randomness",
-    "the randomness is not that of the ciphertext",
+    equalBytes(reader.readBytes(HEADER_BYTE_COUNT), encodeHeader(election)),
+    "challenge.election",
+    "the test code is of another election or format version",
   );
-  const plaintext = readPoint(reader).subtract(electionKey.multiplyUnsafe(draft.randomness));
-  const answers = decodeAnswers(election, encodePoint(plaintext));
-  requireCheck(answers, "challenge.plaintext", "the ciphertext holds no valid answers");
-  return answers;
+  const randomness = readScalar(reader);
+  const answers = [...reader.readBytes(election.manifest.questions.length)];
+  reader.requireEnd();
+  return { randomness, answers };
 }

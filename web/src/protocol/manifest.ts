@@ -21,6 +21,7 @@ export interface Manifest extends RuleSource {
   rehearsal: boolean;
   title: LocalizedText;
   questions: Question[];
+  closing_time: string;
   revoting_allowed: boolean;
   replicas: Identity[];
   mixers: Identity[];

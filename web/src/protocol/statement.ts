@@ -18,11 +18,16 @@ import { type Point, POINT_BYTE_COUNT, readPoint } from "./group";
 import type { Election } from "./manifest";
 import type { Receipt } from "./receipt";
 
-const STAGES = ["notOpen", "open", "closed", "counted", "notCounted"] as const;
+export const STAGES = ["notOpen", "open", "closed", "counted", "notCounted", "suspended"] as const;
+
+export interface LoggedBallot {
+  hash: Uint8Array;
+  logIndex: number;
+}
 
 export interface CredentialRecord {
   publicKey: Uint8Array;
-  currentBallot?: { hash: Uint8Array; logIndex: number };
+  currentBallot?: LoggedBallot;
 }
 
 export interface CredentialsContent {
@@ -62,7 +67,7 @@ function readContent(reader: ByteReader): Content {
   if (type === 3) return { type: "logSize" };
   requireCheck(type === 2, "encoding", `statement type is ${type}, expected 1 to 3`);
   const stage = STAGES[reader.readUint(1)];
-  requireCheck(stage, "encoding", "expected a stage from 0 to 4");
+  requireCheck(stage, "encoding", "expected a stage from 0 to 5");
   return {
     type: "credentials",
     stage,

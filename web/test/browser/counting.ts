@@ -1,6 +1,7 @@
 import assert from "node:assert/strict";
 import type { Fixture } from "./fixture";
 import type { Status } from "../../src/client/status";
+import { parseTrackingCode } from "../../src/protocol/receipt";
 import { alterResponses } from "./altered-responses";
 import {
   CAST_BUTTON,
@@ -10,6 +11,7 @@ import {
   clickButton,
   inspectScreen,
   prepareBallot,
+  readValue,
   recordBallots,
   SAVED,
   waitForText,
@@ -18,7 +20,7 @@ import {
 export function registerCountingTests({ cluster, testInBrowser }: Fixture): void {
   testInBrowser("shows turnout, and a cascade with an exclusion and a live lease", async (page) => {
     await page.goto(`${cluster.url}#page=watch`);
-    await inspectScreen(page, "watch-voting", "4 of 4 are working");
+    await inspectScreen(page, "watch-voting", "4 of 4 servers; needs 3");
     await waitForText(page, "Polls are open");
     const evidence = "the shuffle at log index 412 failed shuffle.proof (replica 0)";
     await alterResponses<Status>(page, /\/v1\/status/, (status) => ({
@@ -49,7 +51,7 @@ export function registerCountingTests({ cluster, testInBrowser }: Fixture): void
       void page.route(
         CAST_ROUTE,
         async (route) => {
-          const index = cluster.board.replicaUrls.indexOf(new URL(route.request().url()).origin);
+          const index = cluster.board.replicas.urls.indexOf(new URL(route.request().url()).origin);
           // The replica is paused first, so that it dies before it can answer.
           await cluster.signalReplica(index, "SIGSTOP");
           await route.continue();
@@ -63,7 +65,7 @@ export function registerCountingTests({ cluster, testInBrowser }: Fixture): void
     await killedReplica;
     assert.equal(ballots.size, 1);
     await page.getByRole("link", { name: "Watch the count" }).click();
-    await waitForText(page, "3 of 4 are working");
+    await waitForText(page, "3 of 4 servers; needs 3");
   });
 
   testInBrowser(
@@ -71,7 +73,10 @@ export function registerCountingTests({ cluster, testInBrowser }: Fixture): void
     async (page) => {
       const voter = cluster.getVoter(9);
       await prepareBallot(page, voter);
+      const startTimeMs = Date.now();
       const replacedCode = await castBallot(page);
+      const timeMs = await cluster.board.findEntryTimeMs(parseTrackingCode(replacedCode).logIndex);
+      assert.ok(timeMs! >= startTimeMs && timeMs! <= Date.now(), `the ballot's time is ${timeMs}`);
       await prepareBallot(page, voter, ["Blank", "Neither"]);
       const countedCode = await castBallot(page);
       await prepareBallot(page, voter);
@@ -81,7 +86,8 @@ export function registerCountingTests({ cluster, testInBrowser }: Fixture): void
       await waitForText(page, "This ballot was not saved");
       await page.goto(voter.url);
       await clickButton(page, "Continue");
-      await waitForText(page, "Polls have closed");
+      await waitForText(page, "Your ballot was counted");
+      assert.equal(await readValue(page, "Tracking code"), countedCode);
 
       await checkReceipt(page, voter.voter, { code: replacedCode });
       await waitForText(page, "This ballot was replaced");

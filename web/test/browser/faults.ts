@@ -62,7 +62,7 @@ export function registerFaultTests({ cluster, testInBrowser }: Fixture): void {
       );
       // Replica 0 answers with a flawless receipt and consistency proof for another voter's ballot.
       const { logIndex } = (await cluster.board.fetchCredential(10)).currentBallot!;
-      const [firstUrl] = cluster.board.replicaUrls;
+      const [firstUrl] = cluster.board.replicas.urls;
       await page.route(
         (url) => url.href.startsWith(`${firstUrl}/v1/ballots`),
         async (route) => {
@@ -72,7 +72,7 @@ export function registerFaultTests({ cluster, testInBrowser }: Fixture): void {
           await route.fulfill({ response });
         },
       );
-      const responses = cluster.board.replicaUrls.map((url) =>
+      const responses = cluster.board.replicas.urls.map((url) =>
         page.waitForResponse(
           (response) => response.url().startsWith(`${url}/v1/ballots`) && response.ok(),
         ),
@@ -94,22 +94,25 @@ export function registerFaultTests({ cluster, testInBrowser }: Fixture): void {
     await page.getByRole("progressbar").waitFor();
     await inspectScreen(page, "sending", "receipt");
     await waitForText(page, UNCONFIRMED);
-    assert.deepEqual(await readStorage(page), [...ballots]);
+    assert.ok((await readStorage(page)).includes([...ballots][0]!));
     await page.route(CAST_ROUTE, (route) => route.abort());
     await page.reload();
-    await waitForText(page, "cast earlier on this device, for voter number 5");
+    assert.equal(await readValue(page, "Voter number"), "5");
+    const fingerprint = await readValue(page, "Ballot fingerprint");
     await page.goto(cluster.getVoter(6).url);
     await waitForText(page, "Enter your voting codes");
     await page.unrouteAll({ behavior: "ignoreErrors" });
     await page.goto(cluster.getVoter(5).url);
-    await waitForText(page, SAVED);
+    await clickButton(page, "Continue");
+    await waitForText(page, "Keep your receipt");
+    assert.equal(await readValue(page, "Ballot fingerprint"), fingerprint);
     assert.equal(ballots.size, 1);
   });
 
   testInBrowser("does not put an older choice on top of another device's ballot", async (page) => {
     const ballots = recordBallots(page);
     await prepareBallot(page, cluster.getVoter(5));
-    const secondPage = await page.context().newPage();
+    const secondPage = await page.context().browser()!.newPage();
     await prepareBallot(secondPage, cluster.getVoter(5), ["No", "Neither"]);
     await castBallot(secondPage);
     await secondPage.close();
@@ -128,6 +131,7 @@ export function registerFaultTests({ cluster, testInBrowser }: Fixture): void {
     await clickButton(page, "Continue");
     await inspectScreen(page, "not-open", "Polls are not open yet");
     lyingReplicaCount = 1;
+    await page.goto(cluster.getVoter(6).url);
     await clickButton(page, "Continue");
     await waitForText(page, "Question 1 of 2");
   });

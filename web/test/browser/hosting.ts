@@ -30,7 +30,8 @@ async function serveFiles(files: Record<string, string>): Promise<string> {
 }
 
 export function registerHostingTests({ cluster, testInBrowser }: Fixture): void {
-  const { replicaUrls, election } = cluster.board;
+  const { election } = cluster.board;
+  const replicaUrls = cluster.board.replicas.urls;
   const voter = cluster.getVoter(7);
   const letterFragment = new URL(voter.url).hash;
 

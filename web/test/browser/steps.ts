@@ -14,20 +14,31 @@ export const CAST_BUTTON = /Cast my ballot|Replace my earlier ballot/;
 export const SAVED = "Your ballot is saved";
 export const UNCONFIRMED = "Not saved yet, may still count";
 
-export function clickButton(page: Page, name: string | RegExp): Promise<void> {
-  return page.getByRole("button", { name }).click();
+/** The pointer then moves away, so that the next click is no repeated one. */
+export async function clickButton(page: Page, name: string | RegExp): Promise<void> {
+  await page.getByRole("button", { name }).click();
+  await page.mouse.move(0, 0);
 }
 
 export function waitForText(page: Page, text: string): Promise<void> {
   return page.getByText(text).first().waitFor();
 }
 
+export function readScreen(page: Page): Promise<string> {
+  return page.locator("main").innerText();
+}
+
 export function readValue(page: Page, label: string): Promise<string> {
   return page.locator(`dt:text-is("${label}") + dd`).innerText();
 }
 
-export function readStorage(page: Page): Promise<string[]> {
-  return page.evaluate(() => Object.values<string>({ ...localStorage, ...sessionStorage }));
+/** Returns the stored values, without the session's id, deadline and progress, which name no voter. */
+export async function readStorage(page: Page): Promise<string[]> {
+  const entries = await page.evaluate(() =>
+    Object.entries<string>({ ...localStorage, ...sessionStorage }),
+  );
+  const sessionValue = /^(0\.\w+|{"sessionId":"0\.\w+","idleDeadlineMs":\d+(,"progress":"\w+")?})$/;
+  return entries.map(([, value]) => value).filter((value) => !sessionValue.test(value));
 }
 
 /** Returns the set, growing from now on, of the distinct ballots that `page` sends. */
@@ -46,7 +57,21 @@ export async function typeCredentials(page: Page, voter: number, codes: string[]
   await clickButton(page, "Continue");
 }
 
+/** Leads from a sign-in to a question, whether or not the voter has a ballot. */
+export async function openQuestions(page: Page): Promise<void> {
+  const revoteButton = page.getByRole("button", { name: "Vote again" });
+  await revoteButton.or(page.locator("fieldset")).waitFor();
+  if (await revoteButton.isVisible()) await clickButton(page, "Vote again");
+}
+
+export async function finishSession(page: Page): Promise<void> {
+  await clickButton(page, "Finish");
+  await waitForText(page, "Have you kept your receipt?");
+  await clickButton(page, "Finish");
+}
+
 export async function chooseAnswers(page: Page, choices: string[]): Promise<void> {
+  await openQuestions(page);
   for (const choice of choices) {
     await page.getByRole("radio", { name: new RegExp(`^${choice}`) }).check();
     await clickButton(page, "Continue");

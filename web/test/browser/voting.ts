@@ -11,6 +11,7 @@ import {
   chooseAnswers,
   clickButton,
   downloadFile,
+  finishSession,
   inspectScreen,
   prepareBallot,
   readStorage,
@@ -128,7 +129,7 @@ export function registerVotingTests({ cluster, testInBrowser }: Fixture): void {
     await page.emulateMedia({ media: "screen" });
     await page.reload();
     const trackingUrl = await scanQrCode(page);
-    await clickButton(page, "Finish");
+    await finishSession(page);
     await page.goBack();
     assert.equal(await page.getByLabel("Code 1").inputValue(), "");
     assert.deepEqual(await readStorage(page), []);
@@ -179,7 +180,7 @@ export function registerVotingTests({ cluster, testInBrowser }: Fixture): void {
         "challenge",
         "--json",
         `--election-id=${cluster.electionId}`,
-        `--replica=${cluster.board.replicaUrls.join()}`,
+        `--replica=${cluster.board.replicas.urls.join()}`,
       ],
       await readValue(page, "Test code"),
     );

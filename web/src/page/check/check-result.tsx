@@ -1,3 +1,4 @@
+import { useState } from "preact/hooks";
 import type { ReceiptCheck } from "../../client/receipt-check";
 import { decodeBallot } from "../../protocol/ballot";
 import { hex } from "../../protocol/encoding";
@@ -5,7 +6,7 @@ import type { Election } from "../../protocol/manifest";
 import type { Receipt } from "../../protocol/receipt";
 import { Card, DownloadButton, Outcome } from "../components/layout";
 import { describeSignatures, ReceiptDetails } from "../components/receipt-details";
-import { getText } from "../text";
+import { formatDateTime, getText } from "../text";
 
 const TONES = {
   saved: "success",
@@ -20,7 +21,8 @@ export interface CheckedReceipt {
   check: ReceiptCheck;
 }
 
-export function CheckResult({ election, receipt, check }: CheckedReceipt & { election: Election }) {
+/** The status of a ballot, and what to do about a contradiction. */
+export function CheckOutcome({ election, check }: { election: Election; check: ReceiptCheck }) {
   const { status, evidence } = check;
   return (
     <>
@@ -37,15 +39,24 @@ export function CheckResult({ election, receipt, check }: CheckedReceipt & { ele
           <DownloadButton label="evidence.download" fileName="evidence.json" content={evidence} />
         </Card>
       )}
+    </>
+  );
+}
+
+export function CheckResult({ election, receipt, check }: CheckedReceipt & { election: Election }) {
+  const [timeMs] = useState(Date.now);
+  return (
+    <>
+      <CheckOutcome election={election} check={check} />
       <h2>{getText("verified.title")}</h2>
       <ul class="facts">
         <li>{describeSignatures(election, receipt)}</li>
         <li>
           {getText("verified.voter", { number: String(decodeBallot(receipt.entry).rollIndex) })}
         </li>
-        <li>{getText("verified.status", { count: election.weakQuorumSize })}</li>
+        <li>{getText("verified.status", { time: formatDateTime(timeMs) })}</li>
       </ul>
-      {status === "counted" && <p>{getText("verified.limit")}</p>}
+      {check.status === "counted" && <p>{getText("verified.limit")}</p>}
       <div class="card">
         <ReceiptDetails election={election} receipt={receipt} />
       </div>

@@ -1,59 +1,72 @@
 import { useState } from "preact/hooks";
-import { computeFingerprint, openDraft, parseOpening } from "../../protocol/challenge";
+import { encryptAnswers } from "../../protocol/ballot";
+import {
+  computeFingerprint,
+  getTestCodeFormat,
+  type Opening,
+  parseOpening,
+} from "../../protocol/challenge";
+import { VerificationError } from "../../protocol/encoding";
+import type { Election } from "../../protocol/manifest";
 import { AnswerList } from "../components/answer-list";
-import { Field, Form } from "../components/form";
+import { Field, TaskForm } from "../components/form";
 import { CodeValue, Heading, Notice } from "../components/layout";
-import { parseInput, Problem } from "../problem";
+import { extractLinkedCode } from "../location";
+import { parseInput, Problem, requireValidCode } from "../problem";
 import type { SectionProperties } from "../section";
 import { getText } from "../text";
-import { IdleTimeout } from "../components/idle-timeout";
+import { FinishButton } from "../vote/final-screens";
+
+/** Only a code with a valid checksum can incriminate the first device. */
+function readOpening(election: Election, code: string): Opening {
+  try {
+    return parseOpening(election, code);
+  } catch (error) {
+    if (error instanceof VerificationError && error.check === "challenge.election")
+      throw new Problem("opening.otherElection", "opening");
+    requireValidCode(getTestCodeFormat(election), code, "opening");
+    throw new Problem("opening.invalid");
+  }
+}
 
 /** The second device of the cast-as-intended check. It takes the election key from the board. */
-export function OpeningSection({ board, parameters, onReset }: SectionProperties) {
+export function OpeningSection({ board, voter, parameters }: SectionProperties) {
   const { election } = board;
   const [result, setResult] = useState<{ answers: number[]; fingerprint: string }>();
 
   async function openBallot(data: FormData): Promise<void> {
-    const draft = parseInput(
-      () => parseOpening(String(data.get("opening"))),
-      new Problem("opening.malformed", "opening"),
-    );
+    const code = extractLinkedCode(String(data.get("opening")), "opening");
+    const { answers, randomness } = readOpening(election, code);
     const { electionKey } = await board.fetchCredential(0);
     if (!electionKey) throw new Problem("opening.invalid");
-    const answers = parseInput(
-      () => openDraft({ election, electionKey }, draft),
+    const { ciphertext } = parseInput(
+      () => encryptAnswers({ election, electionKey }, answers, randomness),
       new Problem("opening.invalid"),
     );
-    setResult({ answers, fingerprint: computeFingerprint(election, draft.ciphertext) });
+    setResult({ answers, fingerprint: computeFingerprint(election, ciphertext) });
   }
 
+  if (!result) {
+    return (
+      <TaskForm submitLabel="continue" onSubmit={openBallot}>
+        <Heading>{getText("opening.title")}</Heading>
+        <Field
+          name="opening"
+          label={getText("challenge.code")}
+          defaultValue={parameters.get("opening") ?? ""}
+        />
+      </TaskForm>
+    );
+  }
   return (
-    <>
-      {result ? (
-        <div>
-          <Heading>{getText("opening.result")}</Heading>
-          <AnswerList questions={election.manifest.questions} answers={result.answers} />
-          <CodeValue label="fingerprint" value={result.fingerprint} />
-          <Notice tone="warning" title="challenge.notCast">
-            {getText("opening.advice")}
-          </Notice>
-          <div class="actions">
-            <button class="secondary" onClick={onReset}>
-              {getText("receipt.finish")}
-            </button>
-          </div>
-        </div>
-      ) : (
-        <Form submitLabel="continue" onSubmit={openBallot}>
-          <Heading>{getText("opening.title")}</Heading>
-          <Field
-            name="opening"
-            label={getText("challenge.code")}
-            defaultValue={parameters.get("opening") ?? ""}
-          />
-        </Form>
-      )}
-      <IdleTimeout onTimeout={onReset} />
-    </>
+    <div>
+      <Heading>{getText("opening.result")}</Heading>
+      <AnswerList questions={election.manifest.questions} answers={result.answers} />
+      <CodeValue label="fingerprint" value={result.fingerprint} />
+      <Notice tone="warning" title="challenge.notCast">
+        {getText("opening.advice")}
+      </Notice>
+      <FinishButton dispatchEvent={voter.dispatchEvent} />
+    </div>
   );
 }

@@ -1,8 +1,9 @@
 import { type ComponentChildren, createContext } from "preact";
 import { useContext, useEffect, useRef } from "preact/hooks";
-import { type Problem, useTask } from "../problem";
+import type { Problem } from "../problem";
 import { getText, type MessageKey } from "../text";
 import { Notice } from "./layout";
+import { useTask } from "./use-task";
 
 const FormProblem = createContext<Problem | undefined>(undefined);
 
@@ -22,20 +23,33 @@ export function ProblemNotice({ problem }: { problem: Problem }) {
 
 interface FormProperties {
   submitLabel: MessageKey;
-  onSubmit(data: FormData): Promise<void>;
+  onSubmit(data: FormData): Promise<void> | void;
   children: ComponentChildren;
 }
 
-/** Runs one submission at a time, and shows its problem beside the field that it names. */
-export function Form({ submitLabel, onSubmit, children }: FormProperties) {
-  const { isRunning, problem, runTask } = useTask();
+/** A form that tracks its own submission. */
+export function TaskForm({ onSubmit, ...properties }: FormProperties) {
+  const { runTask, ...task } = useTask();
+  return (
+    <Form {...properties} {...task} onSubmit={(data) => runTask(async () => onSubmit(data))} />
+  );
+}
+
+/** Allows one submission at a time, and shows its problem beside the field that it names. */
+export function Form({
+  submitLabel,
+  onSubmit,
+  children,
+  isRunning = false,
+  problem,
+}: FormProperties & { isRunning?: boolean; problem?: Problem }) {
   return (
     <form
       autocomplete="off"
       noValidate
       onSubmit={(event) => {
         event.preventDefault();
-        if (!isRunning) void runTask(() => onSubmit(new FormData(event.currentTarget)));
+        if (!isRunning) void onSubmit(new FormData(event.currentTarget));
       }}
     >
       {problem && !problem.field && <ProblemNotice problem={problem} />}
@@ -55,6 +69,8 @@ interface FieldProperties {
   label: string;
   hint?: string;
   defaultValue?: string;
+  value?: string;
+  onInput?(event: { currentTarget: HTMLInputElement }): void;
   type?: "text" | "file";
   inputMode?: "numeric" | "url";
 }
@@ -64,7 +80,9 @@ export function Field({ name, label, hint, ...attributes }: FieldProperties) {
   const problem = formProblem?.field === name ? formProblem : undefined;
   const input = useRef<HTMLInputElement>(null);
   useEffect(() => {
-    if (problem) input.current?.focus();
+    if (!problem) return;
+    input.current?.focus({ preventScroll: true });
+    input.current?.parentElement?.scrollIntoView({ block: "nearest" });
   }, [problem]);
   return (
     <div class="field">

@@ -1,6 +1,7 @@
 import type { ComponentChildren } from "preact";
-import { useLayoutEffect, useRef } from "preact/hooks";
+import { useLayoutEffect, useRef, useState } from "preact/hooks";
 import { getText, type MessageKey } from "../text";
+import { blockRepeatedTap } from "./repeated-tap";
 
 export type Tone = "neutral" | "info" | "success" | "warning" | "danger";
 
@@ -10,6 +11,10 @@ export function Heading(properties: { children: string; lang?: string }) {
   useLayoutEffect(() => {
     element.current?.focus({ preventScroll: true });
     scrollTo(0, 0);
+    // At a high zoom level, the header fills the viewport.
+    if (element.current!.getBoundingClientRect().bottom > innerHeight * 0.8)
+      element.current!.scrollIntoView();
+    blockRepeatedTap();
   }, []);
   useLayoutEffect(() => {
     document.title = `${properties.children} – ${getText("service")}`;
@@ -86,6 +91,48 @@ export function CodeValue({ label, value }: { label: MessageKey; value: string }
   );
 }
 
+export function CopyButton({
+  label,
+  text,
+  onCopy,
+}: {
+  label: MessageKey;
+  text: string;
+  onCopy?(): void;
+}) {
+  const [result, setResult] = useState<MessageKey>();
+  async function copyText(): Promise<void> {
+    try {
+      await navigator.clipboard.writeText(text);
+      setResult("copy.done");
+      onCopy?.();
+    } catch {
+      setResult("copy.failed");
+    }
+  }
+  return (
+    <button type="button" class="secondary" aria-live="polite" onClick={copyText}>
+      {getText(result ?? label)}
+    </button>
+  );
+}
+
+export function ActionButton({
+  label,
+  isSecondary,
+  onClick,
+}: {
+  label: MessageKey;
+  isSecondary?: boolean;
+  onClick(): void;
+}) {
+  return (
+    <button type="button" class={isSecondary ? "secondary" : undefined} onClick={onClick}>
+      {getText(label)}
+    </button>
+  );
+}
+
 export function Card({ title, children }: { title: MessageKey; children: ComponentChildren }) {
   return (
     <section class="card">
@@ -99,15 +146,18 @@ export function DownloadButton({
   label,
   fileName,
   content,
+  onClick,
 }: {
   label: MessageKey;
   fileName: string;
   content: string;
+  onClick?(): void;
 }) {
   return (
     <a
       class="button"
       download={fileName}
+      onClick={onClick}
       href={`data:application/octet-stream,${encodeURIComponent(content)}`}
     >
       {getText(label)}

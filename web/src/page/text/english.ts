@@ -7,19 +7,26 @@ export const ENGLISH = {
   rehearsal: "Rehearsal. Ballots cast here have no legal effect.",
   electionId: "Election id",
   footer: "Your answers are encrypted on this device. Your codes never leave it.",
+  "footer.office":
+    "Voting codes are issued by {names}. To reach the election office, contact the sender of your voting letters.",
   continue: "Continue",
   back: "Back",
   retry: "Try again",
   loading: "Contacting the election’s servers…",
   "error.title": "There is a problem",
   "error.unreachable":
-    "Too few of the election’s servers gave a valid answer. Check your connection and try again.",
+    "This device could not reach any of the election’s servers. Check your connection and try again.",
   "error.manifest.id":
     "The servers describe a different election from the one with this id. Do not enter your codes. Contact the election office.",
   "error.randomness":
     "This browser has no secure random number generator, so it cannot keep your ballot secret. Use another browser.",
   "error.log.fork": "The servers contradict what they signed earlier. Contact the election office.",
   "error.unexpected": "The page could not complete this step. Reload it and try again.",
+  "error.offline": "This device is offline. Connect it to the internet.",
+  "error.interrupted":
+    "The election’s service is interrupted. Your connection works, and saved ballots are safe. Try again in a few minutes.",
+  "error.link":
+    "This link is incomplete. Scan the QR code again, or type the address on your letter.",
   "setup.title": "Connect to an election",
   "setup.introduction":
     "This copy of the page is not tied to an election. Enter the details that the election office has published.",
@@ -36,7 +43,9 @@ export const ENGLISH = {
   "signIn.introduction":
     "They are on your voting letters. Capital letters, spaces and dashes do not matter.",
   "signIn.nextLetter":
-    "You also need code {number}. Scan the QR code of letter {number} with this device now, or type its code below.",
+    "You also need code {number}. Scan the QR code of letter {number} with the camera app now, or type its code below. If you have scanned it already, this browser cannot combine letters: type the code.",
+  "signIn.closing": "Polls close on {closing}.",
+  "signIn.times": "Polls open on {opening} and close on {closing}.",
   voterNumber: "Voter number",
   "voterNumber.error": "Enter the voter number from your letter, in digits.",
   code: "Code {number}",
@@ -45,13 +54,15 @@ export const ENGLISH = {
   "code.typo": "This code has a typing error. Compare it with the original.",
   notOnRoll:
     "This voter number with these codes is not on the roll. The codes have no typing error, so check the number. If you were sent a new letter, use its codes. Otherwise contact the election office.",
-  pollsNotOpen: "Polls are not open yet. Your codes are correct: keep them and come back later.",
-  pollsClosed: "Polls have closed. You can still check a receipt and watch the count.",
+  pollsNotOpen: "Polls are not open yet",
+  pollsClosed:
+    "Polls have closed. With your codes you can still see whether a ballot is saved or counted for you, and get its receipt.",
   alreadyVoted:
     "A ballot is already saved for these codes, and this election allows only one. If it is not yours, contact the election office.",
   "revote.title": "You have already voted",
   "revote.text":
-    "If you cast this ballot, it replaces your earlier ballot. Only the last one counts. If you have not voted before, tell the election office.",
+    "If you cast this ballot, it replaces your earlier ballot. Only the last one counts.",
+  "revote.start": "Vote again",
   "question.position": "Question {number} of {count}",
   "question.error": "Select an answer, or select “Blank”.",
   blank: "Blank",
@@ -62,6 +73,8 @@ export const ENGLISH = {
   "review.cast": "Cast my ballot",
   "review.replace": "Replace my earlier ballot",
   "review.final": "You cannot change your ballot after you cast it.",
+  "review.reencrypted":
+    "Your answers were encrypted again after the test, so this ballot has a new fingerprint.",
   fingerprint: "Ballot fingerprint",
   "challenge.offer": "Optional: test this device first",
   "challenge.explanation":
@@ -69,19 +82,24 @@ export const ENGLISH = {
   "challenge.start": "Test this ballot",
   "challenge.title": "Scan this with a second device",
   "challenge.instructions":
-    "The second device must open the election’s own address, and show your answers and the fingerprint that you wrote down. This code reveals those answers, so do not share it.",
+    "That device must show your answers and the fingerprint that you wrote down. This code reveals those answers, so do not share it.",
   "challenge.notCast": "This ballot has not been cast.",
   "challenge.code": "Test code",
-  "challenge.codeHint": "For the page “Open a test ballot” or the command “mixvote challenge”.",
+  "challenge.codeHint":
+    "To type it, choose “Check receipt” and then “Open a test ballot” on the second device, or run “mixvote challenge”.",
   "challenge.finish": "Encrypt again and continue",
+  "challenge.address": "The second device must open {host}.",
+  "challenge.localCopy":
+    "This QR code is not a link. Open your own checked copy of this page on the second device, and paste the code there.",
   qrCode: "QR code: {name}",
   "opening.title": "Open a test ballot",
-  "opening.malformed": "This is not a complete test code. Copy or scan it again.",
   "opening.invalid":
     "This test code does not hold a valid ballot of this election. Do not vote on the first device, and tell the election office.",
   "opening.result": "The test ballot holds these answers",
   "opening.advice":
     "If the answers and the fingerprint match, go back to the first device and cast your ballot. If not, vote on another device and tell the election office.",
+  "opening.otherElection":
+    "This test code belongs to another election. Open the same election on both devices.",
   "sending.title": "Sending your ballot",
   "sending.text":
     "Keep this page open. It is waiting for a receipt that {count} servers have signed.",
@@ -89,8 +107,11 @@ export const ENGLISH = {
   "unconfirmed.text":
     "No valid receipt has arrived, but your ballot may have reached the servers. This page keeps sending the same ballot. It can never count twice.",
   "unconfirmed.leave":
-    "If you have to leave, enter your codes again later on any device to see whether a ballot is saved.",
-  "unconfirmed.stop": "Stop and clear this device",
+    "Note this fingerprint before you leave, and enter your codes later on any device. This ballot is saved if your current ballot then has the same fingerprint.",
+  "unconfirmed.stop": "Stop sending",
+  "unconfirmed.interrupted":
+    "Your connection works, but voting is interrupted at the election’s servers. Saved ballots are safe.",
+  "unconfirmed.silent": "No server has answered yet.",
   "refused.title": "This ballot was not saved",
   "refused.text": "It will not count. A ballot that was saved earlier stays valid.",
   "refused.stale":
@@ -109,17 +130,22 @@ export const ENGLISH = {
   "receipt.download": "Download receipt",
   "receipt.print": "Print",
   "receipt.finish": "Finish and clear this device",
+  "receipt.checking": "Checking this ballot",
+  "receipt.changeable": "Until polls close, you can change your vote by entering your codes again.",
+  "receipt.copy": "Copy tracking code",
+  "receipt.recovery":
+    "If the download does not start, take a screenshot. With your codes you can get this receipt again at any time.",
   "check.title": "Check your receipt",
   "check.introduction":
     "Find out whether your ballot is saved, replaced or counted. You do not need your voting codes.",
   "check.file": "Or use the receipt file",
   "check.submit": "Check",
   "check.invalidFile":
-    "This file is not a valid receipt of this election. Use the file exactly as you downloaded it, or the tracking code.",
+    "This file is not a receipt. Choose the text file that you downloaded, or enter the tracking code.",
   "check.absent":
-    "The public record has no ballot with this tracking code. If you have the receipt file, check that instead: it can prove a loss. Contact the election office.",
+    "This election has no ballot with this tracking code. Check whether the code is from another election or a rehearsal. If it is from this one, check the receipt file too, and contact the election office.",
   "check.otherVoter":
-    "This receipt belongs to another voter number, so it says nothing about your ballot. If you got it when you voted, contact the election office.",
+    "Check the number against your letter: this receipt belongs to another voter number. If the number is right and you got this receipt when you voted, tell the election office.",
   "check.saved": "Your ballot is saved",
   "check.saved.text": "It is your current ballot. Check again after the count.",
   "check.replaced": "This ballot was replaced",
@@ -138,15 +164,22 @@ export const ENGLISH = {
   "evidence.download": "Download evidence",
   "verified.title": "What this device verified",
   "verified.voter": "The ballot belongs to voter number {number}.",
-  "verified.status": "{count} servers have just signed the answer above.",
+  "verified.status": "The answer above was signed for this check, on {time}.",
   "verified.limit": "This check does not repeat the count. Anyone can do that with an audit.",
   "check.another": "Check another receipt",
+  "check.removeFile": "Remove file",
+  "check.withCodes": "No receipt? Get it with your voting codes",
+  "check.damagedFile":
+    "This receipt is incomplete or has been changed. Use the original file, or enter the tracking code.",
+  "check.otherElection": "This receipt belongs to another election.",
   "phase.key_ceremony": "Keys are being created",
   "phase.awaiting_opening": "Waiting for polls to open",
   "phase.voting": "Polls are open",
   "phase.mixing": "Ballots are being shuffled",
   "phase.decryption": "Ballots are being decrypted",
   "phase.finished": "The count is complete",
+  "phase.suspended": "Voting is suspended",
+  "phase.embargoed": "Waiting for the publication time",
   "step.setup": "Set-up",
   "step.voting": "Voting",
   "step.mixing": "Shuffle",
@@ -155,8 +188,14 @@ export const ENGLISH = {
   "watch.updated": "As of {time}. This is what the servers report; an audit proves it.",
   "watch.pause": "Pause updates",
   "watch.resume": "Resume updates",
-  "watch.stale": "Too few servers agree at the moment. This page keeps asking.",
+  "watch.stale":
+    "This device has received too few matching answers so far. This page keeps asking.",
   "watch.waiting": "Waiting for {names} since {time}.",
+  "watch.paused": "Updates are paused",
+  "watch.paused.text": "What you see below may be out of date.",
+  "watch.disconnected": "No connection",
+  "watch.unconfirmed": "The status is not confirmed",
+  "watch.others": "{names} and {count} more",
   "next.title": "What happens next",
   "next.key_ceremony":
     "The servers and mixers create the election key together, so that none of them can decrypt alone. Polls open on {opening}.",
@@ -167,21 +206,19 @@ export const ENGLISH = {
   "next.decryption":
     "The servers and mixers decrypt the shuffled ballots together. Then the servers certify the totals.",
   "next.detail": "Technical detail",
+  "next.suspended":
+    "An outage near the closing time has suspended voting. Saved ballots are safe. Polls will either reopen or close: look again in a few minutes.",
+  "next.embargoed":
+    "All shuffles are verified. The ballots stay encrypted until the time that the election office has set for the result.",
   "turnout.title": "Turnout",
   "turnout.count": "{count} of {total} voters",
   "turnout.chart": "Turnout over time: from 0 on {start} to {count} on {end}",
-  "replicas.title": "Servers",
-  "replicas.summary": "{count} of {total} are working. Saving a ballot takes {quorum}.",
-  "replica.ready": "Working",
-  "replica.rejoining": "Catching up",
-  "replica.no_recent_tick": "Out of date",
-  "replica.unreachable": "No answer",
   "cascade.title": "Shuffling",
   "cascade.text":
     "After the close, each mixer in turn shuffles all ballots and proves that it changed none. One honest mixer is enough to keep votes secret.",
   "cascade.since": "since {time}",
   "cascade.none": "Not started",
-  "cascade.absent": "Absent",
+  "cascade.absent": "Not ready yet",
   "cascade.ready": "Ready",
   "cascade.leased": "Shuffling now",
   "cascade.under_review": "Being verified",
@@ -191,11 +228,76 @@ export const ENGLISH = {
   "cascade.out_of_attempts": "No attempts left",
   "cascade.evidence": "Evidence:",
   "cascade.invalidCommitment": "The servers rejected the proof of its commitment.",
+  "cascade.progress": "Verified shuffles: {count} of {total} mixers.",
+  "cascade.invalidShuffle": "The servers rejected the proof of its shuffle, which is not used.",
   "result.summary": "Ballots counted: {count}. Of those, invalid: {invalid}.",
+  "result.certified": "Certified on {time}. Percentages exclude blank answers.",
+  "result.leader": "“{choice}” has the most votes, ahead by {margin}.",
+  "result.tie": "No answer is ahead: there is a tie.",
+  "result.download": "Download the result",
   "audit.title": "Audit it yourself",
   "audit.text":
     "After the count, anyone can download the public record, verify every proof and recompute the result with the open-source mixvote program:",
+  "audit.copy": "Copy the command",
   idle: "Are you still there? To protect your vote, your codes and answers will be cleared in two minutes.",
-  restored:
-    "This ballot was cast earlier on this device, for voter number {number}. If that is not your number, it is not your ballot.",
+  "current.saved": "Your current ballot has the fingerprint below.",
+  "current.savedAt": "Your current ballot was saved on {time}.",
+  "current.text":
+    "No later ballot is saved. If you did not cast this one, tell the election office.",
+  "current.closed": "Polls have closed. Check again after the count.",
+  "noBallot.title": "No ballot is saved for your codes",
+  "noBallot.notOpen": "Your codes are correct: keep them and come back later.",
+  "noBallot.suspended":
+    "Voting is suspended after an outage, and may reopen. Keep your codes and try again in a few minutes.",
+  "noBallot.closed":
+    "Polls have closed, and nobody has voted in your name. If you have a receipt, check it under “Check receipt”.",
+  "stopped.title": "Sending stopped, but this ballot may still count",
+  "stopped.text": "It may have reached the servers already. Stopping does not withdraw it.",
+  "banner.sending": "Your ballot is not saved yet. This page keeps sending it.",
+  "banner.ended": "The servers have answered about your ballot.",
+  "banner.open": "Show its status",
+  "banner.earlierSending": "This device is still sending a ballot from an earlier visit.",
+  "banner.earlierEnded": "This device is no longer sending a ballot from an earlier visit.",
+  "banner.earlierAdvice": "If it is yours, enter your codes to see whether it was saved.",
+  "exit.idle": "This page was cleared after 10 minutes without input.",
+  "exit.reload": "Reloading the page has cleared your codes.",
+  "exit.otherTab": "This tab was cleared, because voting continued in another tab.",
+  "exit.left": "The previous visit has ended, and its codes were cleared.",
+  "exit.notCast": "The answers entered here were not cast.",
+  "exit.cast": "Enter your codes to see whether a ballot is saved for you.",
+  "unchecked.title": "Could not check this ballot",
+  "unchecked.text":
+    "Its receipt is valid, but a later ballot may have replaced it. This page keeps trying.",
+  "finish.title": "Have you kept your receipt?",
+  "finish.text":
+    "Finishing removes it from this device, and does not affect your ballot. Only a receipt that you keep can prove that a ballot was lost.",
+  "finish.cancel": "Back to the receipt",
+  "copy.done": "Copied",
+  "copy.failed": "Could not copy: select the text",
+  "interrupted.service": "The election’s service is interrupted",
+  "interrupted.voting": "Voting is interrupted",
+  "interrupted.voting.text":
+    "The election’s servers cannot save ballots at the moment. Saved ballots are safe. Keep your codes and try again in a few minutes; the closing time may be postponed.",
+  "interrupted.count": "Counting is interrupted",
+  "interrupted.count.text":
+    "Saved ballots are safe, and you need not do anything. The count continues when enough servers are back.",
+  "health.title": "Servers and mixers",
+  "health.source": "As reported by one server, {source}. This is not verified.",
+  "health.alarm":
+    "According to {source}, {name} reports a failed check ({alarm}). This is a claim, not proof.",
+  "health.replicas": "{count} of {total} servers; needs {required}",
+  "health.mixers": "{count} of {total} mixers; needs {required}",
+  "health.spare": "{count} spare",
+  "health.missing": "{count} too few",
+  "health.working": "Those that are working",
+  "health.roles":
+    "Servers, also called replicas, keep the public record of encrypted ballots. Mixers shuffle the ballots so that none can be traced to its voter.",
+  "threshold.voting": "Saving ballots",
+  "threshold.ceremony": "Creating the key",
+  "threshold.shuffle": "Shuffling",
+  "threshold.decryption": "Decrypting",
+  "node.ready": "Working",
+  "node.not_ready": "Not ready",
+  "node.unreachable": "No answer",
+  "node.other_election": "Wrong election",
 };

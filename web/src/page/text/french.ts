@@ -9,13 +9,15 @@ export const FRENCH: typeof ENGLISH = {
   rehearsal: "Répétition. Ces bulletins n’ont aucun effet juridique.",
   electionId: "Identifiant du scrutin",
   footer: "Vos réponses sont chiffrées sur cet appareil. Vos codes ne le quittent jamais.",
+  "footer.office":
+    "Les codes de vote sont émis par {names}. Pour joindre le bureau électoral, contactez l’expéditeur de vos lettres de vote.",
   continue: "Continuer",
   back: "Retour",
   retry: "Réessayer",
   loading: "Connexion aux serveurs du scrutin…",
   "error.title": "Un problème est survenu",
   "error.unreachable":
-    "Trop peu de serveurs ont donné une réponse valide. Vérifiez votre connexion et réessayez.",
+    "Cet appareil n’a pu joindre aucun serveur du scrutin. Vérifiez votre connexion et réessayez.",
   "error.manifest.id":
     "Les serveurs décrivent un autre scrutin que celui qui porte cet identifiant. Ne saisissez pas vos codes. Contactez le bureau électoral.",
   "error.randomness":
@@ -23,6 +25,11 @@ export const FRENCH: typeof ENGLISH = {
   "error.log.fork":
     "Les serveurs contredisent ce qu’ils ont signé auparavant. Contactez le bureau électoral.",
   "error.unexpected": "La page n’a pas pu terminer cette étape. Rechargez-la et réessayez.",
+  "error.offline": "Cet appareil est hors ligne. Connectez-le à Internet.",
+  "error.interrupted":
+    "Le service du scrutin est interrompu. Votre connexion fonctionne et les bulletins enregistrés sont en sécurité. Réessayez dans quelques minutes.",
+  "error.link":
+    "Ce lien est incomplet. Scannez à nouveau le code QR ou saisissez l’adresse figurant sur votre lettre.",
   "setup.title": "Se connecter à un scrutin",
   "setup.introduction":
     "Cette copie de la page n’est liée à aucun scrutin. Saisissez les informations publiées par le bureau électoral.",
@@ -39,7 +46,9 @@ export const FRENCH: typeof ENGLISH = {
   "signIn.introduction":
     "Ils figurent sur vos lettres de vote. Les majuscules, espaces et tirets sont sans importance.",
   "signIn.nextLetter":
-    "Il vous faut aussi le code {number}. Scannez maintenant le code QR de la lettre {number} avec cet appareil, ou saisissez son code ci-dessous.",
+    "Il vous faut aussi le code {number}. Scannez maintenant le code QR de la lettre {number} avec l’appareil photo, ou saisissez son code ci-dessous. Si vous l’avez déjà scanné, ce navigateur ne peut pas réunir les lettres : saisissez le code.",
+  "signIn.closing": "Le vote ferme le {closing}.",
+  "signIn.times": "Le vote ouvre le {opening} et ferme le {closing}.",
   voterNumber: "Numéro d’électeur",
   "voterNumber.error": "Saisissez en chiffres le numéro figurant sur votre lettre.",
   code: "Code {number}",
@@ -48,14 +57,14 @@ export const FRENCH: typeof ENGLISH = {
   "code.typo": "Ce code contient une faute de frappe. Comparez-le à l’original.",
   notOnRoll:
     "Ce numéro associé à ces codes ne figure pas sur la liste électorale. Les codes sont sans faute de frappe : vérifiez le numéro. Si vous avez reçu une nouvelle lettre, utilisez ses codes. Sinon, contactez le bureau électoral.",
-  pollsNotOpen:
-    "Le vote n’est pas encore ouvert. Vos codes sont corrects : conservez-les et revenez plus tard.",
-  pollsClosed: "Le vote est clos. Vous pouvez encore vérifier un reçu et suivre le dépouillement.",
+  pollsNotOpen: "Le vote n’est pas encore ouvert",
+  pollsClosed:
+    "Le vote est clos. Vos codes vous permettent encore de voir si un bulletin est enregistré ou compté pour vous, et d’obtenir son reçu.",
   alreadyVoted:
     "Un bulletin est déjà enregistré pour ces codes, et ce scrutin n’en permet qu’un. S’il n’est pas de vous, contactez le bureau électoral.",
   "revote.title": "Vous avez déjà voté",
-  "revote.text":
-    "Si vous déposez ce bulletin, il remplace le précédent. Seul le dernier compte. Si vous n’aviez pas voté, prévenez le bureau électoral.",
+  "revote.text": "Si vous déposez ce bulletin, il remplace le précédent. Seul le dernier compte.",
+  "revote.start": "Voter à nouveau",
   "question.position": "Question {number} sur {count}",
   "question.error": "Choisissez une réponse ou « Vote blanc ».",
   blank: "Vote blanc",
@@ -66,6 +75,8 @@ export const FRENCH: typeof ENGLISH = {
   "review.cast": "Déposer mon bulletin",
   "review.replace": "Remplacer mon bulletin précédent",
   "review.final": "Une fois déposé, votre bulletin ne peut plus être modifié.",
+  "review.reencrypted":
+    "Vos réponses ont été chiffrées à nouveau après le test. Ce bulletin a donc une nouvelle empreinte.",
   fingerprint: "Empreinte du bulletin",
   "challenge.offer": "Facultatif : tester d’abord cet appareil",
   "challenge.explanation":
@@ -73,28 +84,35 @@ export const FRENCH: typeof ENGLISH = {
   "challenge.start": "Tester ce bulletin",
   "challenge.title": "Scannez ceci avec un second appareil",
   "challenge.instructions":
-    "Le second appareil doit ouvrir l’adresse officielle du scrutin et afficher vos réponses et l’empreinte notée. Ce code révèle ces réponses : ne le partagez pas.",
+    "Cet appareil doit afficher vos réponses et l’empreinte notée. Ce code révèle ces réponses : ne le partagez pas.",
   "challenge.notCast": "Ce bulletin n’a pas été déposé.",
   "challenge.code": "Code de test",
   "challenge.codeHint":
-    "Pour la page « Ouvrir un bulletin de test » ou la commande « mixvote challenge ».",
+    "Pour le saisir, choisissez « Vérifier un reçu » puis « Ouvrir un bulletin de test » sur le second appareil, ou lancez « mixvote challenge ».",
   "challenge.finish": "Chiffrer à nouveau et continuer",
+  "challenge.address": "Le second appareil doit ouvrir {host}.",
+  "challenge.localCopy":
+    "Ce code QR n’est pas un lien. Ouvrez votre propre copie vérifiée de cette page sur le second appareil et collez-y le code.",
   qrCode: "Code QR : {name}",
   "opening.title": "Ouvrir un bulletin de test",
-  "opening.malformed": "Ce code de test est incomplet. Copiez-le ou scannez-le à nouveau.",
   "opening.invalid":
     "Ce code ne contient pas de bulletin valide pour ce scrutin. Ne votez pas sur le premier appareil et prévenez le bureau électoral.",
   "opening.result": "Le bulletin de test contient ces réponses",
   "opening.advice":
     "Si les réponses et l’empreinte concordent, déposez votre bulletin sur le premier appareil. Sinon, votez sur un autre appareil et prévenez le bureau électoral.",
+  "opening.otherElection":
+    "Ce code de test appartient à un autre scrutin. Ouvrez le même scrutin sur les deux appareils.",
   "sending.title": "Envoi de votre bulletin",
   "sending.text": "Gardez cette page ouverte. Elle attend un reçu signé par {count} serveurs.",
   "unconfirmed.title": "Pas encore enregistré, mais peut encore compter",
   "unconfirmed.text":
     "Aucun reçu valide n’est arrivé, mais votre bulletin a pu atteindre les serveurs. Cette page continue d’envoyer le même bulletin. Il ne comptera jamais deux fois.",
   "unconfirmed.leave":
-    "Si vous devez partir, saisissez vos codes plus tard sur n’importe quel appareil pour voir si un bulletin est enregistré.",
-  "unconfirmed.stop": "Arrêter et effacer de cet appareil",
+    "Notez cette empreinte avant de partir, puis saisissez vos codes plus tard sur n’importe quel appareil. Ce bulletin est enregistré si votre bulletin actuel porte alors la même empreinte.",
+  "unconfirmed.stop": "Arrêter l’envoi",
+  "unconfirmed.interrupted":
+    "Votre connexion fonctionne, mais le vote est interrompu du côté des serveurs. Les bulletins enregistrés sont en sécurité.",
+  "unconfirmed.silent": "Aucun serveur n’a encore répondu.",
   "refused.title": "Ce bulletin n’a pas été enregistré",
   "refused.text": "Il ne comptera pas. Un bulletin enregistré auparavant reste valable.",
   "refused.stale":
@@ -112,17 +130,23 @@ export const FRENCH: typeof ENGLISH = {
   "receipt.download": "Télécharger le reçu",
   "receipt.print": "Imprimer",
   "receipt.finish": "Terminer et effacer de cet appareil",
+  "receipt.checking": "Vérification de ce bulletin",
+  "receipt.changeable":
+    "Jusqu’à la clôture, vous pouvez modifier votre vote en saisissant à nouveau vos codes.",
+  "receipt.copy": "Copier le code de suivi",
+  "receipt.recovery":
+    "Si le téléchargement ne démarre pas, faites une capture d’écran. Vos codes vous permettent de retrouver ce reçu à tout moment.",
   "check.title": "Vérifiez votre reçu",
   "check.introduction":
     "Découvrez si votre bulletin est enregistré, remplacé ou compté. Vos codes de vote ne sont pas nécessaires.",
   "check.file": "Ou utilisez le fichier du reçu",
   "check.submit": "Vérifier",
   "check.invalidFile":
-    "Ce fichier n’est pas un reçu valide de ce scrutin. Utilisez le fichier tel que téléchargé, ou le code de suivi.",
+    "Ce fichier n’est pas un reçu. Choisissez le fichier texte téléchargé ou saisissez le code de suivi.",
   "check.absent":
-    "Le registre public ne contient aucun bulletin avec ce code. Vérifiez si possible le fichier du reçu : il peut prouver une perte. Contactez le bureau électoral.",
+    "Ce scrutin ne contient aucun bulletin avec ce code. Vérifiez s’il provient d’un autre scrutin ou d’une répétition. S’il provient de celui-ci, vérifiez aussi le fichier du reçu et contactez le bureau électoral.",
   "check.otherVoter":
-    "Ce reçu appartient à un autre numéro d’électeur et ne dit rien de votre bulletin. Si vous l’avez obtenu en votant, contactez le bureau électoral.",
+    "Comparez le numéro à celui de votre lettre : ce reçu appartient à un autre numéro. Si le numéro est exact et que vous avez obtenu ce reçu en votant, prévenez le bureau électoral.",
   "check.saved": "Votre bulletin est enregistré",
   "check.saved.text": "C’est votre bulletin actuel. Vérifiez à nouveau après le dépouillement.",
   "check.replaced": "Ce bulletin a été remplacé",
@@ -142,16 +166,23 @@ export const FRENCH: typeof ENGLISH = {
   "evidence.download": "Télécharger la preuve",
   "verified.title": "Ce que cet appareil a vérifié",
   "verified.voter": "Le bulletin appartient au numéro d’électeur {number}.",
-  "verified.status": "{count} serveurs viennent de signer la réponse ci-dessus.",
+  "verified.status": "La réponse ci-dessus a été signée pour cette vérification, le {time}.",
   "verified.limit":
     "Cette vérification ne refait pas le dépouillement. Chacun peut le faire par un audit.",
   "check.another": "Vérifier un autre reçu",
+  "check.removeFile": "Retirer le fichier",
+  "check.withCodes": "Pas de reçu ? Obtenez-le avec vos codes",
+  "check.damagedFile":
+    "Ce reçu est incomplet ou a été modifié. Utilisez le fichier d’origine ou le code de suivi.",
+  "check.otherElection": "Ce reçu appartient à un autre scrutin.",
   "phase.key_ceremony": "Création des clés",
   "phase.awaiting_opening": "En attente de l’ouverture",
   "phase.voting": "Le vote est ouvert",
   "phase.mixing": "Mélange des bulletins",
   "phase.decryption": "Déchiffrement des bulletins",
   "phase.finished": "Le dépouillement est terminé",
+  "phase.suspended": "Le vote est suspendu",
+  "phase.embargoed": "En attente de l’heure de publication",
   "step.setup": "Clés",
   "step.voting": "Vote",
   "step.mixing": "Mélange",
@@ -162,8 +193,13 @@ export const FRENCH: typeof ENGLISH = {
   "watch.pause": "Suspendre l’actualisation",
   "watch.resume": "Reprendre l’actualisation",
   "watch.stale":
-    "Trop peu de serveurs concordent pour le moment. Cette page continue de les interroger.",
+    "Cet appareil a reçu trop peu de réponses concordantes. Cette page continue d’interroger les serveurs.",
   "watch.waiting": "En attente de {names} depuis {time}.",
+  "watch.paused": "Actualisation suspendue",
+  "watch.paused.text": "Les données ci-dessous peuvent être dépassées.",
+  "watch.disconnected": "Pas de connexion",
+  "watch.unconfirmed": "L’état n’est pas confirmé",
+  "watch.others": "{names} et {count} de plus",
   "next.title": "Prochaine étape",
   "next.key_ceremony":
     "Serveurs et mélangeurs créent la clé ensemble, afin qu’aucun ne puisse déchiffrer seul. Le vote ouvre le {opening}.",
@@ -173,23 +209,20 @@ export const FRENCH: typeof ENGLISH = {
     "Dès qu’un mélange est vérifié ou que son délai expire, le mélangeur suivant prend le relais. Le déchiffrement suit le dernier.",
   "next.decryption":
     "Serveurs et mélangeurs déchiffrent ensemble les bulletins mélangés. Les serveurs certifient ensuite les totaux.",
-  "next.detail": "Détail technique",
+  "next.detail": "Détail technique (en anglais)",
+  "next.suspended":
+    "Une panne proche de la clôture a suspendu le vote. Les bulletins enregistrés sont en sécurité. Le vote sera rouvert ou clos : revenez dans quelques minutes.",
+  "next.embargoed":
+    "Tous les mélanges sont vérifiés. Les bulletins restent chiffrés jusqu’à l’heure fixée par le bureau électoral pour le résultat.",
   "turnout.title": "Participation",
   "turnout.count": "{count} électeurs sur {total}",
   "turnout.chart": "Évolution de la participation : de 0 le {start} à {count} le {end}",
-  "replicas.title": "Serveurs",
-  "replicas.summary":
-    "{count} sur {total} fonctionnent. Il en faut {quorum} pour enregistrer un bulletin.",
-  "replica.ready": "En service",
-  "replica.rejoining": "En rattrapage",
-  "replica.no_recent_tick": "Pas à jour",
-  "replica.unreachable": "Sans réponse",
   "cascade.title": "Mélange",
   "cascade.text":
     "Après la clôture, chaque mélangeur brasse à son tour tous les bulletins et prouve qu’il n’en a modifié aucun. Un seul mélangeur honnête suffit au secret du vote.",
   "cascade.since": "depuis {time}",
   "cascade.none": "Pas commencé",
-  "cascade.absent": "Absent",
+  "cascade.absent": "Pas encore prêt",
   "cascade.ready": "Prêt",
   "cascade.leased": "Mélange en cours",
   "cascade.under_review": "En vérification",
@@ -197,13 +230,79 @@ export const FRENCH: typeof ENGLISH = {
   "cascade.excluded": "Exclu",
   "cascade.expired": "Délai expiré",
   "cascade.out_of_attempts": "Plus de tentative",
-  "cascade.evidence": "Preuve :",
+  "cascade.evidence": "Preuve (en anglais) :",
   "cascade.invalidCommitment": "Les serveurs ont rejeté la preuve de son engagement.",
+  "cascade.progress": "Mélanges vérifiés : {count} sur {total} mélangeurs.",
+  "cascade.invalidShuffle":
+    "Les serveurs ont rejeté la preuve de son mélange, qui n’est pas utilisé.",
   "result.summary": "Bulletins comptés : {count}. Dont nuls : {invalid}.",
+  "result.certified": "Certifié le {time}. Les pourcentages excluent les votes blancs.",
+  "result.leader": "« {choice} » arrive en tête avec {margin} voix d’avance.",
+  "result.tie": "Aucune réponse n’arrive en tête : il y a égalité.",
+  "result.download": "Télécharger le résultat",
   "audit.title": "Auditer vous-même",
   "audit.text":
     "Après le dépouillement, chacun peut télécharger le registre public, vérifier chaque preuve et recalculer le résultat avec le logiciel libre mixvote :",
+  "audit.copy": "Copier la commande",
   idle: "Êtes-vous toujours là ? Pour protéger votre vote, vos codes et réponses seront effacés dans deux minutes.",
-  restored:
-    "Ce bulletin a été déposé plus tôt sur cet appareil pour le numéro d’électeur {number}. Si ce n’est pas votre numéro, ce n’est pas votre bulletin.",
+  "current.saved": "Votre bulletin actuel porte l’empreinte ci-dessous.",
+  "current.savedAt": "Votre bulletin actuel a été enregistré le {time}.",
+  "current.text":
+    "Aucun bulletin ultérieur n’est enregistré. Si celui-ci n’est pas de vous, prévenez le bureau électoral.",
+  "current.closed": "Le vote est clos. Vérifiez à nouveau après le dépouillement.",
+  "noBallot.title": "Aucun bulletin n’est enregistré pour vos codes",
+  "noBallot.notOpen": "Vos codes sont corrects : conservez-les et revenez plus tard.",
+  "noBallot.suspended":
+    "Le vote est suspendu après une panne et peut rouvrir. Conservez vos codes et réessayez dans quelques minutes.",
+  "noBallot.closed":
+    "Le vote est clos et personne n’a voté en votre nom. Si vous avez un reçu, contrôlez-le sous « Vérifier un reçu ».",
+  "stopped.title": "Envoi arrêté, mais ce bulletin peut encore compter",
+  "stopped.text": "Il a peut-être déjà atteint les serveurs. Arrêter l’envoi ne le retire pas.",
+  "banner.sending": "Votre bulletin n’est pas encore enregistré. Cette page continue de l’envoyer.",
+  "banner.ended": "Les serveurs ont répondu au sujet de votre bulletin.",
+  "banner.open": "Afficher son état",
+  "banner.earlierSending": "Cet appareil envoie encore un bulletin d’une visite précédente.",
+  "banner.earlierEnded": "Cet appareil n’envoie plus le bulletin d’une visite précédente.",
+  "banner.earlierAdvice": "S’il est à vous, saisissez vos codes pour voir s’il a été enregistré.",
+  "exit.idle": "Cette page a été effacée après 10 minutes d’inactivité.",
+  "exit.reload": "Le rechargement de la page a effacé vos codes.",
+  "exit.otherTab": "Cet onglet a été effacé, car le vote s’est poursuivi dans un autre onglet.",
+  "exit.left": "La visite précédente est terminée et ses codes ont été effacés.",
+  "exit.notCast": "Les réponses saisies ici n’ont pas été déposées.",
+  "exit.cast": "Saisissez vos codes pour voir si un bulletin est enregistré pour vous.",
+  "unchecked.title": "Impossible de vérifier ce bulletin",
+  "unchecked.text":
+    "Son reçu est valide, mais un bulletin ultérieur a pu le remplacer. Cette page continue d’essayer.",
+  "finish.title": "Avez-vous conservé votre reçu ?",
+  "finish.text":
+    "Terminer l’efface de cet appareil, sans effet sur votre bulletin. Seul un reçu conservé peut prouver la perte d’un bulletin.",
+  "finish.cancel": "Revenir au reçu",
+  "copy.done": "Copié",
+  "copy.failed": "Copie impossible : sélectionnez le texte",
+  "interrupted.service": "Le service du scrutin est interrompu",
+  "interrupted.voting": "Le vote est interrompu",
+  "interrupted.voting.text":
+    "Les serveurs ne peuvent pas enregistrer de bulletins pour le moment. Les bulletins enregistrés sont en sécurité. Conservez vos codes et réessayez dans quelques minutes ; la clôture peut être reportée.",
+  "interrupted.count": "Le dépouillement est interrompu",
+  "interrupted.count.text":
+    "Les bulletins enregistrés sont en sécurité et vous n’avez rien à faire. Le dépouillement reprendra dès le retour d’assez de serveurs.",
+  "health.title": "Serveurs et mélangeurs",
+  "health.source": "Selon un seul serveur, {source}. Ces données ne sont pas vérifiées.",
+  "health.alarm":
+    "Selon {source}, {name} signale l’échec d’un contrôle ({alarm}). C’est une affirmation, pas une preuve.",
+  "health.replicas": "Serveurs : {count} sur {total} ; il en faut {required}",
+  "health.mixers": "Mélangeurs : {count} sur {total} ; il en faut {required}",
+  "health.spare": "{count} en réserve",
+  "health.missing": "Il en manque {count}",
+  "health.working": "Ceux qui fonctionnent",
+  "health.roles":
+    "Les serveurs, ou répliques, tiennent le registre public des bulletins chiffrés. Les mélangeurs brassent les bulletins pour qu’aucun ne puisse être relié à son auteur.",
+  "threshold.voting": "Enregistrer les bulletins",
+  "threshold.ceremony": "Créer la clé",
+  "threshold.shuffle": "Mélanger",
+  "threshold.decryption": "Déchiffrer",
+  "node.ready": "En service",
+  "node.not_ready": "Pas prêt",
+  "node.unreachable": "Sans réponse",
+  "node.other_election": "Autre scrutin",
 };

@@ -9,13 +9,15 @@ export const GERMAN: typeof ENGLISH = {
   rehearsal: "Probelauf. Diese Stimmen haben keine Rechtswirkung.",
   electionId: "Kennung der Abstimmung",
   footer: "Ihre Antworten werden auf diesem Gerät verschlüsselt. Ihre Codes verlassen es nie.",
+  "footer.office":
+    "Die Codes werden ausgegeben von {names}. Das Wahlamt erreichen Sie über den Absender Ihrer Abstimmungsbriefe.",
   continue: "Weiter",
   back: "Zurück",
   retry: "Erneut versuchen",
   loading: "Die Server der Abstimmung werden kontaktiert…",
   "error.title": "Es gibt ein Problem",
   "error.unreachable":
-    "Zu wenige Server haben gültig geantwortet. Prüfen Sie Ihre Verbindung und versuchen Sie es erneut.",
+    "Dieses Gerät hat keinen Server der Abstimmung erreicht. Prüfen Sie Ihre Verbindung und versuchen Sie es erneut.",
   "error.manifest.id":
     "Die Server beschreiben eine andere Abstimmung als die mit dieser Kennung. Geben Sie keine Codes ein. Wenden Sie sich an das Wahlamt.",
   "error.randomness":
@@ -23,6 +25,11 @@ export const GERMAN: typeof ENGLISH = {
   "error.log.fork":
     "Die Server widersprechen ihren früheren Signaturen. Wenden Sie sich an das Wahlamt.",
   "error.unexpected": "Die Seite konnte diesen Schritt nicht abschließen. Laden Sie sie neu.",
+  "error.offline": "Dieses Gerät ist offline. Verbinden Sie es mit dem Internet.",
+  "error.interrupted":
+    "Der Dienst der Abstimmung ist unterbrochen. Ihre Verbindung funktioniert, und gespeicherte Stimmen sind sicher. Versuchen Sie es in einigen Minuten erneut.",
+  "error.link":
+    "Dieser Link ist unvollständig. Scannen Sie den QR-Code erneut oder geben Sie die Adresse aus Ihrem Brief ein.",
   "setup.title": "Mit einer Abstimmung verbinden",
   "setup.introduction":
     "Diese Kopie der Seite ist an keine Abstimmung gebunden. Geben Sie die vom Wahlamt veröffentlichten Angaben ein.",
@@ -39,7 +46,9 @@ export const GERMAN: typeof ENGLISH = {
   "signIn.introduction":
     "Sie stehen in Ihren Abstimmungsbriefen. Großschreibung, Leerzeichen und Bindestriche spielen keine Rolle.",
   "signIn.nextLetter":
-    "Sie brauchen auch Code {number}. Scannen Sie jetzt den QR-Code von Brief {number} mit diesem Gerät, oder geben Sie den Code unten ein.",
+    "Sie brauchen auch Code {number}. Scannen Sie jetzt den QR-Code von Brief {number} mit der Kamera-App, oder geben Sie den Code unten ein. Falls Sie ihn schon gescannt haben, kann dieser Browser die Briefe nicht zusammenführen: Geben Sie den Code ein.",
+  "signIn.closing": "Die Abstimmung endet am {closing}.",
+  "signIn.times": "Die Abstimmung beginnt am {opening} und endet am {closing}.",
   voterNumber: "Stimmrechtsnummer",
   "voterNumber.error": "Geben Sie die Nummer aus Ihrem Brief in Ziffern ein.",
   code: "Code {number}",
@@ -48,15 +57,14 @@ export const GERMAN: typeof ENGLISH = {
   "code.typo": "Dieser Code enthält einen Tippfehler. Vergleichen Sie ihn mit dem Original.",
   notOnRoll:
     "Diese Nummer steht mit diesen Codes nicht im Stimmregister. Die Codes enthalten keinen Tippfehler; prüfen Sie die Nummer. Falls Sie einen neuen Brief erhalten haben, gelten dessen Codes. Wenden Sie sich sonst an das Wahlamt.",
-  pollsNotOpen:
-    "Die Abstimmung hat noch nicht begonnen. Ihre Codes sind richtig: Bewahren Sie sie auf und kommen Sie später wieder.",
+  pollsNotOpen: "Die Abstimmung hat noch nicht begonnen",
   pollsClosed:
-    "Die Abstimmung ist beendet. Sie können weiterhin Belege prüfen und die Auszählung verfolgen.",
+    "Die Abstimmung ist beendet. Mit Ihren Codes sehen Sie weiterhin, ob eine Stimme für Sie gespeichert oder gezählt ist, und erhalten deren Beleg.",
   alreadyVoted:
     "Für diese Codes ist schon eine Stimme gespeichert, und nur eine ist erlaubt. Falls sie nicht von Ihnen stammt, wenden Sie sich an das Wahlamt.",
   "revote.title": "Sie haben bereits abgestimmt",
-  "revote.text":
-    "Wenn Sie diese Stimme abgeben, ersetzt sie Ihre frühere. Nur die letzte zählt. Falls Sie noch nicht abgestimmt haben, melden Sie es dem Wahlamt.",
+  "revote.text": "Wenn Sie diese Stimme abgeben, ersetzt sie Ihre frühere. Nur die letzte zählt.",
+  "revote.start": "Erneut abstimmen",
   "question.position": "Frage {number} von {count}",
   "question.error": "Wählen Sie eine Antwort oder „Leer“.",
   blank: "Leer",
@@ -67,6 +75,8 @@ export const GERMAN: typeof ENGLISH = {
   "review.cast": "Stimme abgeben",
   "review.replace": "Frühere Stimme ersetzen",
   "review.final": "Nach der Abgabe können Sie Ihre Stimme nicht mehr ändern.",
+  "review.reencrypted":
+    "Ihre Antworten wurden nach dem Test neu verschlüsselt. Deshalb hat diese Stimme einen neuen Fingerabdruck.",
   fingerprint: "Fingerabdruck der Stimme",
   "challenge.offer": "Freiwillig: dieses Gerät zuerst testen",
   "challenge.explanation":
@@ -74,19 +84,24 @@ export const GERMAN: typeof ENGLISH = {
   "challenge.start": "Diese Stimme testen",
   "challenge.title": "Scannen Sie dies mit einem zweiten Gerät",
   "challenge.instructions":
-    "Das zweite Gerät muss die Adresse der Abstimmung öffnen und Ihre Antworten sowie den notierten Fingerabdruck zeigen. Dieser Code verrät diese Antworten; geben Sie ihn nicht weiter.",
+    "Dort müssen Ihre Antworten und der notierte Fingerabdruck erscheinen. Dieser Code verrät diese Antworten; geben Sie ihn nicht weiter.",
   "challenge.notCast": "Diese Stimme wurde nicht abgegeben.",
   "challenge.code": "Testcode",
-  "challenge.codeHint": "Für die Seite „Teststimme öffnen“ oder den Befehl „mixvote challenge“.",
+  "challenge.codeHint":
+    "Zum Eintippen wählen Sie auf dem zweiten Gerät „Beleg prüfen“ und dann „Teststimme öffnen“, oder starten Sie „mixvote challenge“.",
   "challenge.finish": "Neu verschlüsseln und weiter",
+  "challenge.address": "Das zweite Gerät muss {host} öffnen.",
+  "challenge.localCopy":
+    "Dieser QR-Code ist kein Link. Öffnen Sie auf dem zweiten Gerät Ihre eigene geprüfte Kopie dieser Seite und fügen Sie den Code dort ein.",
   qrCode: "QR-Code: {name}",
   "opening.title": "Teststimme öffnen",
-  "opening.malformed": "Das ist kein vollständiger Testcode. Kopieren oder scannen Sie ihn erneut.",
   "opening.invalid":
     "Dieser Testcode enthält keine gültige Stimme dieser Abstimmung. Stimmen Sie nicht auf dem ersten Gerät ab und melden Sie es dem Wahlamt.",
   "opening.result": "Die Teststimme enthält diese Antworten",
   "opening.advice":
     "Stimmen Antworten und Fingerabdruck überein, geben Sie Ihre Stimme auf dem ersten Gerät ab. Andernfalls verwenden Sie ein anderes Gerät und melden es dem Wahlamt.",
+  "opening.otherElection":
+    "Dieser Testcode gehört zu einer anderen Abstimmung. Öffnen Sie auf beiden Geräten dieselbe.",
   "sending.title": "Ihre Stimme wird gesendet",
   "sending.text":
     "Lassen Sie diese Seite geöffnet. Sie wartet auf einen Beleg, den {count} Server signiert haben.",
@@ -94,8 +109,11 @@ export const GERMAN: typeof ENGLISH = {
   "unconfirmed.text":
     "Es ist kein gültiger Beleg eingetroffen, doch Ihre Stimme kann die Server erreicht haben. Diese Seite sendet dieselbe Stimme weiter. Sie zählt nie doppelt.",
   "unconfirmed.leave":
-    "Falls Sie gehen müssen, geben Sie Ihre Codes später auf einem beliebigen Gerät ein, um zu sehen, ob eine Stimme gespeichert ist.",
-  "unconfirmed.stop": "Abbrechen und vom Gerät löschen",
+    "Notieren Sie diesen Fingerabdruck, bevor Sie gehen, und geben Sie Ihre Codes später auf einem beliebigen Gerät ein. Diese Stimme ist gespeichert, wenn Ihre aktuelle Stimme dann denselben Fingerabdruck hat.",
+  "unconfirmed.stop": "Nicht weiter senden",
+  "unconfirmed.interrupted":
+    "Ihre Verbindung funktioniert, doch die Abstimmung ist bei den Servern unterbrochen. Gespeicherte Stimmen sind sicher.",
+  "unconfirmed.silent": "Bisher hat kein Server geantwortet.",
   "refused.title": "Diese Stimme wurde nicht gespeichert",
   "refused.text": "Sie zählt nicht. Eine früher gespeicherte Stimme bleibt gültig.",
   "refused.stale":
@@ -114,17 +132,23 @@ export const GERMAN: typeof ENGLISH = {
   "receipt.download": "Beleg herunterladen",
   "receipt.print": "Drucken",
   "receipt.finish": "Beenden und vom Gerät löschen",
+  "receipt.checking": "Diese Stimme wird geprüft",
+  "receipt.changeable":
+    "Bis zum Ende der Abstimmung können Sie Ihre Stimme ändern, indem Sie Ihre Codes erneut eingeben.",
+  "receipt.copy": "Prüfcode kopieren",
+  "receipt.recovery":
+    "Falls der Download nicht startet, machen Sie ein Bildschirmfoto. Mit Ihren Codes erhalten Sie diesen Beleg jederzeit erneut.",
   "check.title": "Prüfen Sie Ihren Beleg",
   "check.introduction":
     "Erfahren Sie, ob Ihre Stimme gespeichert, ersetzt oder gezählt ist. Ihre geheimen Codes brauchen Sie dafür nicht.",
   "check.file": "Oder die Belegdatei verwenden",
   "check.submit": "Prüfen",
   "check.invalidFile":
-    "Diese Datei ist kein gültiger Beleg dieser Abstimmung. Verwenden Sie die unveränderte Datei oder den Prüfcode.",
+    "Diese Datei ist kein Beleg. Wählen Sie die heruntergeladene Textdatei oder geben Sie den Prüfcode ein.",
   "check.absent":
-    "Das öffentliche Verzeichnis enthält keine Stimme mit diesem Prüfcode. Prüfen Sie wenn möglich die Belegdatei: Sie kann einen Verlust beweisen. Wenden Sie sich an das Wahlamt.",
+    "Diese Abstimmung enthält keine Stimme mit diesem Prüfcode. Prüfen Sie, ob er von einer anderen Abstimmung oder einem Probelauf stammt. Stammt er von dieser, prüfen Sie auch die Belegdatei und wenden Sie sich an das Wahlamt.",
   "check.otherVoter":
-    "Dieser Beleg gehört zu einer anderen Nummer und sagt nichts über Ihre Stimme. Falls Sie ihn beim Abstimmen erhalten haben, wenden Sie sich an das Wahlamt.",
+    "Vergleichen Sie die Nummer mit Ihrem Brief: Dieser Beleg gehört zu einer anderen Nummer. Falls die Nummer stimmt und Sie den Beleg beim Abstimmen erhalten haben, melden Sie es dem Wahlamt.",
   "check.saved": "Ihre Stimme ist gespeichert",
   "check.saved.text": "Sie ist Ihre aktuelle Stimme. Prüfen Sie nach der Auszählung erneut.",
   "check.replaced": "Diese Stimme wurde ersetzt",
@@ -144,16 +168,23 @@ export const GERMAN: typeof ENGLISH = {
   "evidence.download": "Beweisdatei herunterladen",
   "verified.title": "Was dieses Gerät geprüft hat",
   "verified.voter": "Die Stimme gehört zur Nummer {number}.",
-  "verified.status": "{count} Server haben die obige Auskunft soeben signiert.",
+  "verified.status": "Die obige Auskunft wurde am {time} für diese Prüfung signiert.",
   "verified.limit":
     "Diese Prüfung wiederholt nicht die Auszählung. Das können alle mit einem Audit tun.",
   "check.another": "Weiteren Beleg prüfen",
+  "check.removeFile": "Datei entfernen",
+  "check.withCodes": "Kein Beleg? Mit Ihren Codes abrufen",
+  "check.damagedFile":
+    "Dieser Beleg ist unvollständig oder wurde verändert. Verwenden Sie die Originaldatei oder den Prüfcode.",
+  "check.otherElection": "Dieser Beleg gehört zu einer anderen Abstimmung.",
   "phase.key_ceremony": "Schlüssel werden erzeugt",
   "phase.awaiting_opening": "Warten auf den Beginn",
   "phase.voting": "Die Abstimmung läuft",
   "phase.mixing": "Stimmen werden gemischt",
   "phase.decryption": "Stimmen werden entschlüsselt",
   "phase.finished": "Die Auszählung ist beendet",
+  "phase.suspended": "Die Abstimmung ist ausgesetzt",
+  "phase.embargoed": "Warten auf den Zeitpunkt der Veröffentlichung",
   "step.setup": "Aufbau",
   "step.voting": "Abgabe",
   "step.mixing": "Mischen",
@@ -162,8 +193,14 @@ export const GERMAN: typeof ENGLISH = {
   "watch.updated": "Stand: {time}. Das sind Angaben der Server; den Beweis liefert ein Audit.",
   "watch.pause": "Aktualisierung anhalten",
   "watch.resume": "Aktualisierung fortsetzen",
-  "watch.stale": "Derzeit stimmen zu wenige Server überein. Diese Seite fragt weiter an.",
+  "watch.stale":
+    "Dieses Gerät hat bisher zu wenige übereinstimmende Antworten erhalten. Diese Seite fragt weiter an.",
   "watch.waiting": "Warten auf {names} seit {time}.",
+  "watch.paused": "Aktualisierung angehalten",
+  "watch.paused.text": "Die Angaben unten können veraltet sein.",
+  "watch.disconnected": "Keine Verbindung",
+  "watch.unconfirmed": "Der Stand ist nicht bestätigt",
+  "watch.others": "{names} und {count} weitere",
   "next.title": "Wie es weitergeht",
   "next.key_ceremony":
     "Server und Mischer erzeugen den Schlüssel gemeinsam, damit keiner allein entschlüsseln kann. Die Abstimmung beginnt am {opening}.",
@@ -173,23 +210,20 @@ export const GERMAN: typeof ENGLISH = {
     "Ist eine Mischung geprüft oder ihre Zeit abgelaufen, übernimmt der nächste bereite Mischer. Nach dem letzten wird entschlüsselt.",
   "next.decryption":
     "Server und Mischer entschlüsseln die gemischten Stimmen gemeinsam. Danach bestätigen die Server das Ergebnis.",
-  "next.detail": "Technische Angaben",
+  "next.detail": "Technische Angaben (englisch)",
+  "next.suspended":
+    "Wegen eines Ausfalls kurz vor dem Ende ist die Abstimmung ausgesetzt. Gespeicherte Stimmen sind sicher. Sie wird entweder fortgesetzt oder beendet: Sehen Sie in einigen Minuten wieder nach.",
+  "next.embargoed":
+    "Alle Mischungen sind geprüft. Die Stimmen bleiben bis zu dem Zeitpunkt verschlüsselt, den das Wahlamt für das Ergebnis festgelegt hat.",
   "turnout.title": "Beteiligung",
   "turnout.count": "{count} von {total} Stimmberechtigten",
   "turnout.chart": "Beteiligung im Verlauf: von 0 am {start} auf {count} am {end}",
-  "replicas.title": "Server",
-  "replicas.summary":
-    "{count} von {total} sind in Betrieb. Zum Speichern einer Stimme braucht es {quorum}.",
-  "replica.ready": "In Betrieb",
-  "replica.rejoining": "Holt auf",
-  "replica.no_recent_tick": "Nicht aktuell",
-  "replica.unreachable": "Keine Antwort",
   "cascade.title": "Mischen",
   "cascade.text":
     "Nach dem Ende mischt jeder Mischer der Reihe nach alle Stimmen und beweist, dass er keine verändert hat. Ein ehrlicher Mischer genügt für das Stimmgeheimnis.",
   "cascade.since": "seit {time}",
   "cascade.none": "Nicht begonnen",
-  "cascade.absent": "Abwesend",
+  "cascade.absent": "Noch nicht bereit",
   "cascade.ready": "Bereit",
   "cascade.leased": "Mischt gerade",
   "cascade.under_review": "Wird geprüft",
@@ -197,13 +231,81 @@ export const GERMAN: typeof ENGLISH = {
   "cascade.excluded": "Ausgeschlossen",
   "cascade.expired": "Zeit abgelaufen",
   "cascade.out_of_attempts": "Keine Versuche mehr",
-  "cascade.evidence": "Beweis:",
+  "cascade.evidence": "Beweis (englisch):",
   "cascade.invalidCommitment": "Die Server haben den Beweis seiner Festlegung abgelehnt.",
+  "cascade.progress": "Geprüfte Mischungen: {count} von {total} Mischern.",
+  "cascade.invalidShuffle":
+    "Die Server haben den Beweis seiner Mischung abgelehnt; sie wird nicht verwendet.",
   "result.summary": "Gezählte Stimmen: {count}. Davon ungültig: {invalid}.",
+  "result.certified": "Bestätigt am {time}. Die Prozentwerte enthalten keine leeren Antworten.",
+  "result.leader": "„{choice}“ hat die meisten Stimmen; Vorsprung: {margin}.",
+  "result.tie": "Keine Antwort liegt vorn: Es herrscht Gleichstand.",
+  "result.download": "Ergebnis herunterladen",
   "audit.title": "Selbst nachprüfen",
   "audit.text":
     "Nach der Auszählung können alle mit dem quelloffenen Programm mixvote das öffentliche Verzeichnis laden, jeden Beweis prüfen und das Ergebnis nachrechnen:",
+  "audit.copy": "Befehl kopieren",
   idle: "Sind Sie noch da? Zum Schutz Ihrer Stimme werden Ihre Codes und Antworten in zwei Minuten gelöscht.",
-  restored:
-    "Diese Stimme wurde früher auf diesem Gerät für die Nummer {number} abgegeben. Ist das nicht Ihre Nummer, ist es nicht Ihre Stimme.",
+  "current.saved": "Ihre aktuelle Stimme hat den unten stehenden Fingerabdruck.",
+  "current.savedAt": "Ihre aktuelle Stimme wurde am {time} gespeichert.",
+  "current.text":
+    "Es ist keine spätere Stimme gespeichert. Falls diese nicht von Ihnen stammt, melden Sie es dem Wahlamt.",
+  "current.closed": "Die Abstimmung ist beendet. Prüfen Sie nach der Auszählung erneut.",
+  "noBallot.title": "Für Ihre Codes ist keine Stimme gespeichert",
+  "noBallot.notOpen": "Ihre Codes sind richtig: Bewahren Sie sie auf und kommen Sie später wieder.",
+  "noBallot.suspended":
+    "Die Abstimmung ist nach einem Ausfall ausgesetzt und wird möglicherweise fortgesetzt. Bewahren Sie Ihre Codes auf und versuchen Sie es in einigen Minuten erneut.",
+  "noBallot.closed":
+    "Die Abstimmung ist beendet, und niemand hat in Ihrem Namen abgestimmt. Falls Sie einen Beleg haben, prüfen Sie ihn unter „Beleg prüfen“.",
+  "stopped.title": "Senden beendet, die Stimme kann aber noch zählen",
+  "stopped.text": "Sie kann die Server bereits erreicht haben und ist nicht zurückgezogen.",
+  "banner.sending": "Ihre Stimme ist noch nicht gespeichert. Diese Seite sendet sie weiter.",
+  "banner.ended": "Die Server haben zu Ihrer Stimme geantwortet.",
+  "banner.open": "Status anzeigen",
+  "banner.earlierSending": "Dieses Gerät sendet noch eine Stimme von einem früheren Besuch.",
+  "banner.earlierEnded": "Dieses Gerät sendet eine Stimme von einem früheren Besuch nicht mehr.",
+  "banner.earlierAdvice":
+    "Falls es Ihre ist, geben Sie Ihre Codes ein, um zu sehen, ob sie gespeichert wurde.",
+  "exit.idle": "Diese Seite wurde nach 10 Minuten ohne Eingabe geleert.",
+  "exit.reload": "Durch das Neuladen wurden Ihre Codes gelöscht.",
+  "exit.otherTab":
+    "Dieser Tab wurde geleert, weil die Stimmabgabe in einem anderen Tab weiterging.",
+  "exit.left": "Der vorherige Besuch ist beendet, und seine Codes wurden gelöscht.",
+  "exit.notCast": "Die hier eingegebenen Antworten wurden nicht abgegeben.",
+  "exit.cast": "Geben Sie Ihre Codes ein, um zu sehen, ob eine Stimme für Sie gespeichert ist.",
+  "unchecked.title": "Diese Stimme konnte nicht geprüft werden",
+  "unchecked.text":
+    "Ihr Beleg ist gültig, doch eine spätere Stimme kann sie ersetzt haben. Diese Seite versucht es weiter.",
+  "finish.title": "Haben Sie Ihren Beleg gesichert?",
+  "finish.text":
+    "Beim Beenden wird er von diesem Gerät gelöscht; Ihre Stimme bleibt unberührt. Nur ein aufbewahrter Beleg kann den Verlust einer Stimme beweisen.",
+  "finish.cancel": "Zurück zum Beleg",
+  "copy.done": "Kopiert",
+  "copy.failed": "Kopieren nicht möglich: Text markieren",
+  "interrupted.service": "Der Dienst der Abstimmung ist unterbrochen",
+  "interrupted.voting": "Die Abstimmung ist unterbrochen",
+  "interrupted.voting.text":
+    "Die Server können derzeit keine Stimmen speichern. Gespeicherte Stimmen sind sicher. Bewahren Sie Ihre Codes auf und versuchen Sie es in einigen Minuten erneut; das Ende kann verschoben werden.",
+  "interrupted.count": "Die Auszählung ist unterbrochen",
+  "interrupted.count.text":
+    "Gespeicherte Stimmen sind sicher, und Sie müssen nichts tun. Die Auszählung geht weiter, sobald genügend Server wieder laufen.",
+  "health.title": "Server und Mischer",
+  "health.source": "Ungeprüfte Angaben eines Servers: {source}.",
+  "health.alarm":
+    "Laut {source} meldet {name} eine fehlgeschlagene Prüfung ({alarm}). Das ist eine Behauptung, kein Beweis.",
+  "health.replicas": "{count} von {total} Servern; nötig: {required}",
+  "health.mixers": "{count} von {total} Mischern; nötig: {required}",
+  "health.spare": "{count} in Reserve",
+  "health.missing": "{count} zu wenig",
+  "health.working": "In Betrieb",
+  "health.roles":
+    "Server, auch Replikate genannt, führen das öffentliche Verzeichnis der verschlüsselten Stimmen. Mischer mischen die Stimmen, damit sich keine zurückverfolgen lässt.",
+  "threshold.voting": "Stimmen speichern",
+  "threshold.ceremony": "Schlüssel erzeugen",
+  "threshold.shuffle": "Mischen",
+  "threshold.decryption": "Entschlüsseln",
+  "node.ready": "In Betrieb",
+  "node.not_ready": "Nicht bereit",
+  "node.unreachable": "Keine Antwort",
+  "node.other_election": "Falsche Abstimmung",
 };

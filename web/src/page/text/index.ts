@@ -1,39 +1,51 @@
 /** The selected language, and text and numbers in it. */
-import type { LocalizedText } from "../../protocol/manifest";
+import type { LocalizedText, Manifest } from "../../protocol/manifest";
 import { ENGLISH } from "./english";
 import { FRENCH } from "./french";
 import { GERMAN } from "./german";
 
-export const LANGUAGES = {
-  en: { name: "English", messages: ENGLISH },
-  de: { name: "Deutsch", messages: GERMAN },
-  fr: { name: "Français", messages: FRENCH },
-};
-type Language = keyof typeof LANGUAGES;
+const MESSAGES = { en: ENGLISH, de: GERMAN, fr: FRENCH };
+type PageLanguage = keyof typeof MESSAGES;
 export type MessageKey = keyof typeof ENGLISH;
 
-let language: Language = "en";
+let languages = Object.keys(MESSAGES);
+/** The language of the questions, which the page's own texts may lack. */
+let language = "en";
+let pageLanguage: PageLanguage = "en";
+/** `pageLanguage` with the browser's region, for numbers and times. */
+let locale = "en";
 
 function getBaseLanguage(tag: string): string {
   return tag.split("-")[0]!;
 }
 
-export function getLanguage(): Language {
+export function getLanguage(): string {
   return language;
 }
 
-/** Selects the first supported language of `preferredTags`. */
-export function selectLanguage(preferredTags: readonly string[]): void {
-  language =
-    preferredTags
-      .map(getBaseLanguage)
-      .find((tag): tag is Language => Object.hasOwn(LANGUAGES, tag)) ?? "en";
-  document.documentElement.lang = language;
+export function listLanguages(): string[] {
+  return languages;
+}
+
+export function getLanguageName(tag: string): string {
+  const name = new Intl.DisplayNames(tag, { type: "language" }).of(tag) ?? tag;
+  return name.replace(/^./u, (initial) => initial.toLocaleUpperCase(tag));
+}
+
+/** Selects the first of `preferredTags` that the page or the questions of `manifest` have. */
+export function selectLanguage(preferredTags: readonly string[], manifest?: Manifest): void {
+  const manifestTags = manifest?.questions.flatMap(({ text }) => Object.keys(text)) ?? [];
+  const preferred = preferredTags.map(getBaseLanguage);
+  languages = [...new Set([...Object.keys(MESSAGES), ...manifestTags.map(getBaseLanguage)])];
+  language = preferred.find((tag) => languages.includes(tag)) ?? "en";
+  pageLanguage = preferred.find((tag): tag is PageLanguage => Object.hasOwn(MESSAGES, tag)) ?? "en";
+  locale = navigator.languages.find((tag) => getBaseLanguage(tag) === pageLanguage) ?? pageLanguage;
+  document.documentElement.lang = pageLanguage;
 }
 
 export function getText(key: MessageKey, values: Record<string, string | number> = {}): string {
-  return LANGUAGES[language].messages[key].replace(/\{(\w+)\}/g, (_, name: string) =>
-    (values[name] ?? "").toLocaleString(language),
+  return MESSAGES[pageLanguage][key].replace(/\{(\w+)\}/g, (_, name: string) =>
+    (values[name] ?? "").toLocaleString(locale),
   );
 }
 
@@ -41,29 +53,38 @@ export function getText(key: MessageKey, values: Record<string, string | number>
 export function localizeText(text: LocalizedText): { lang: string; dir: "auto"; children: string } {
   const tags = Object.keys(text);
   const findTag = (base: string) => tags.find((tag) => getBaseLanguage(tag) === base);
-  const tag = findTag(language) ?? findTag("en") ?? tags[0]!;
+  const tag = findTag(language) ?? findTag(pageLanguage) ?? findTag("en") ?? tags[0]!;
   return { lang: tag, dir: "auto", children: text[tag]! };
 }
 
 export function formatNumber(value: number): string {
-  return value.toLocaleString(language);
+  return value.toLocaleString(locale);
 }
 
-export function formatPercentage(ratio: number): string {
-  return ratio.toLocaleString(language, { style: "percent", minimumFractionDigits: 1 });
+export function formatPercentage(ratio: number, digitCount = 1): string {
+  return ratio.toLocaleString(locale, { style: "percent", minimumFractionDigits: digitCount });
 }
 
 export function formatTime(timeMs: number): string {
-  return new Date(timeMs).toLocaleTimeString(language);
+  return new Date(timeMs).toLocaleTimeString(locale);
 }
 
-export function formatDateTime(timeMs: number): string {
-  return new Date(timeMs).toLocaleString(language, {
+export function formatDateTime(timeMs: number, hasSeconds = false): string {
+  return new Date(timeMs).toLocaleString(locale, {
     year: "numeric",
     month: "short",
     day: "numeric",
     hour: "numeric",
     minute: "2-digit",
+    second: hasSeconds ? "2-digit" : undefined,
     timeZoneName: "short",
   });
+}
+
+export function formatAge(ageMs: number): string {
+  const format = new Intl.RelativeTimeFormat(locale);
+  const seconds = Math.floor(ageMs / 1000);
+  if (seconds < 120) return format.format(-seconds, "second");
+  if (seconds < 7200) return format.format(-Math.floor(seconds / 60), "minute");
+  return format.format(-Math.floor(seconds / 3600), "hour");
 }

@@ -1,74 +1,51 @@
-import { useLayoutEffect, useState } from "preact/hooks";
-import type { Ballot } from "../../protocol/ballot";
+import { useLayoutEffect } from "preact/hooks";
 import { Notice } from "../components/layout";
 import { getText } from "../text";
 import { QuestionScreen } from "./question-screen";
 import { ReviewScreen } from "./review-screen";
-import type { VoterSession } from "./sign-in-screen";
+import type { ScreenProperties } from "./screen";
+import { useHistory } from "./use-history";
 
 /** The questions and the review. The browser's history holds step indexes and nothing else. */
-export function BallotFlow({
-  session,
-  onSigned,
-  onExit,
-}: {
-  session: VoterSession;
-  onSigned(ballot: Ballot): void;
-  onExit(): void;
-}) {
-  const { questions } = session.election.manifest;
-  const [answers, setAnswers] = useState<number[]>([]);
-  const [requestedIndex, setRequestedIndex] = useState(0);
-  const stepIndex = Math.min(requestedIndex, answers.length);
+export function BallotFlow(properties: ScreenProperties<"ballot">) {
+  const { board, step, dispatchEvent } = properties;
+  const { questions } = board.election.manifest;
+  const { index, answers, wasReviewed } = step;
 
-  function showStep(index: number): void {
-    history.pushState(index, "");
-    setRequestedIndex(index);
+  function showStep(nextIndex: number): void {
+    if (nextIndex < 0) return dispatchEvent({ type: "leave" });
+    history.pushState(nextIndex, "");
+    dispatchEvent({ type: "navigate", index: nextIndex });
   }
 
-  useLayoutEffect(() => {
-    showStep(0);
-    const restoreStep = ({ state }: PopStateEvent) => {
-      if (typeof state === "number") setRequestedIndex(state);
-      // A new fragment has its own event, and must not be consumed twice.
-      else if (location.hash === fragment) onExit();
-    };
-    const fragment = location.hash;
-    addEventListener("popstate", restoreStep);
-    return () => removeEventListener("popstate", restoreStep);
-  }, []);
-
-  function recordAnswer(answer: number): void {
-    const newAnswers = [...answers];
-    newAnswers[stepIndex] = answer;
-    setAnswers(newAnswers);
-  }
-
-  const revoteNotice = session.replacedHash && (
-    <Notice tone="warning" title="revote.title">
-      {getText("revote.text")}
-    </Notice>
+  useLayoutEffect(() => history[answers.length > 0 ? "replaceState" : "pushState"](index, ""), []);
+  useHistory((state) =>
+    dispatchEvent(
+      typeof state === "number" ? { type: "navigate", index: state } : { type: "leave" },
+    ),
   );
-  if (stepIndex === questions.length) {
+
+  const revoteNotice = step.keys.replacedHash && (
+    <Notice tone="warning">{getText("revote.text")}</Notice>
+  );
+  if (index === questions.length) {
     return (
-      <ReviewScreen session={session} answers={answers} onChange={showStep} onSigned={onSigned}>
+      <ReviewScreen {...properties} onChange={showStep}>
         {revoteNotice}
       </ReviewScreen>
     );
   }
   return (
     <QuestionScreen
-      key={stepIndex}
+      key={index}
       questions={questions}
-      index={stepIndex}
-      answer={answers[stepIndex]}
-      onAnswer={recordAnswer}
-      onContinue={() =>
-        showStep(answers.length === questions.length ? questions.length : stepIndex + 1)
-      }
-      onBack={stepIndex === 0 ? onExit : () => showStep(stepIndex - 1)}
+      index={index}
+      answer={answers[index]}
+      onAnswer={(answer) => dispatchEvent({ type: "answer", answer })}
+      onContinue={() => showStep(wasReviewed ? questions.length : index + 1)}
+      onBack={() => showStep(wasReviewed ? questions.length : index - 1)}
     >
-      {stepIndex === 0 && revoteNotice}
+      {index === 0 && revoteNotice}
     </QuestionScreen>
   );
 }

@@ -34,7 +34,8 @@ export function QuestionScreen(properties: QuestionProperties) {
       <input
         type="radio"
         name="answer"
-        checked={answer === value}
+        // A render between the click and its change event would reset a controlled radio button.
+        defaultChecked={answer === value}
         onChange={() => onAnswer(value)}
       />
       {label}

@@ -1,74 +1,55 @@
 import type { ComponentChildren } from "preact";
-import { useState } from "preact/hooks";
-import { type Ballot, type BallotDraft, encryptAnswers, signBallot } from "../../protocol/ballot";
 import { computeFingerprint, formatOpening } from "../../protocol/challenge";
 import { AnswerList } from "../components/answer-list";
-import { CodeValue, Heading, Notice } from "../components/layout";
-import { QrLink } from "../components/qr-link";
+import { ActionButton, CodeValue, Heading, Notice } from "../components/layout";
+import { QrCode } from "../components/qr-code";
+import { isLocalCopy } from "../location";
 import { getText } from "../text";
-import type { VoterSession } from "./sign-in-screen";
+import type { ScreenProperties } from "./screen";
 import { VoteSteps } from "./vote-steps";
 
-interface ReviewProperties {
-  session: VoterSession;
-  answers: number[];
+interface ReviewProperties extends ScreenProperties<"ballot"> {
   onChange(questionIndex: number): void;
-  onSigned(ballot: Ballot): void;
   children: ComponentChildren;
 }
 
-/** Records the duration in the browser's performance timeline. */
-function measureDuration<T>(name: string, action: () => T): T {
-  const start = performance.now();
-  const result = action();
-  performance.measure(name, { start });
-  return result;
-}
-
-export function ReviewScreen({ session, answers, onChange, onSigned, children }: ReviewProperties) {
-  const { manifest } = session.election;
-  const createState = () => ({
-    draft: measureDuration("encrypt", () => encryptAnswers(session, answers)),
-    isOpened: false,
-  });
-  const [{ draft, isOpened }, setState] = useState(createState);
-  if (isOpened)
-    return (
-      <ChallengeScreen session={session} draft={draft} onFinish={() => setState(createState())} />
-    );
-
-  function castDraft(): void {
-    onSigned(
-      measureDuration("sign", () =>
-        signBallot(session, draft, session.credential, session.replacedHash),
-      ),
-    );
+export function ReviewScreen({ onChange, children, ...properties }: ReviewProperties) {
+  const { board, step, dispatchEvent } = properties;
+  const { election } = board;
+  const { draft, answers } = step;
+  if (!draft) return null;
+  const fingerprint = computeFingerprint(election, draft.ciphertext);
+  if (draft.use === "opened") {
+    const code = formatOpening(election, { randomness: draft.randomness, answers });
+    return <ChallengeScreen {...properties} fingerprint={fingerprint} code={code} />;
   }
-
   return (
     <>
       <VoteSteps current="review" />
       <Heading>{getText("review.title")}</Heading>
       <p>{getText("review.introduction")}</p>
-      <AnswerList questions={manifest.questions} answers={answers} onChange={onChange} />
+      {step.wasTested && <Notice tone="info">{getText("review.reencrypted")}</Notice>}
+      <AnswerList questions={election.manifest.questions} answers={answers} onChange={onChange} />
       {children}
-      {!manifest.revoting_allowed && <Notice tone="warning">{getText("review.final")}</Notice>}
+      {!election.manifest.revoting_allowed && (
+        <Notice tone="warning">{getText("review.final")}</Notice>
+      )}
       <div class="actions">
-        <button onClick={castDraft}>
-          {getText(session.replacedHash ? "review.replace" : "review.cast")}
-        </button>
+        <ActionButton
+          label={step.keys.replacedHash ? "review.replace" : "review.cast"}
+          onClick={() => dispatchEvent({ type: "cast" })}
+        />
       </div>
       <div class="card">
-        <CodeValue
-          label="fingerprint"
-          value={computeFingerprint(session.election, draft.ciphertext)}
-        />
+        <CodeValue label="fingerprint" value={fingerprint} />
         <details>
           <summary>{getText("challenge.offer")}</summary>
           <p>{getText("challenge.explanation")}</p>
-          <button class="secondary" onClick={() => setState({ draft, isOpened: true })}>
-            {getText("challenge.start")}
-          </button>
+          <ActionButton
+            isSecondary
+            label="challenge.start"
+            onClick={() => dispatchEvent({ type: "challenge" })}
+          />
         </details>
       </div>
     </>
@@ -76,35 +57,34 @@ export function ReviewScreen({ session, answers, onChange, onSigned, children }:
 }
 
 function ChallengeScreen({
-  session,
-  draft,
-  onFinish,
-}: {
-  session: VoterSession;
-  draft: BallotDraft;
-  onFinish(): void;
-}) {
-  const opening = formatOpening(draft);
+  board,
+  dispatchEvent,
+  fingerprint,
+  code,
+}: ScreenProperties<"ballot"> & { fingerprint: string; code: string }) {
   return (
     <>
       <VoteSteps current="review" />
       <Heading>{getText("challenge.title")}</Heading>
       <Notice tone="warning" title="challenge.notCast">
+        {getText(isLocalCopy() ? "challenge.localCopy" : "challenge.address", {
+          host: location.host,
+        })}{" "}
         {getText("challenge.instructions")}
       </Notice>
       <div class="card code-card">
-        <QrLink board={session.board} name="challenge.code" values={{ page: "test", opening }} />
+        <QrCode election={board.election} type="opening" code={code} />
         <div>
-          <CodeValue
-            label="fingerprint"
-            value={computeFingerprint(session.election, draft.ciphertext)}
-          />
-          <CodeValue label="challenge.code" value={opening} />
+          <CodeValue label="fingerprint" value={fingerprint} />
+          <CodeValue label="challenge.code" value={code} />
           <p class="hint">{getText("challenge.codeHint")}</p>
         </div>
       </div>
       <div class="actions">
-        <button onClick={onFinish}>{getText("challenge.finish")}</button>
+        <ActionButton
+          label="challenge.finish"
+          onClick={() => dispatchEvent({ type: "reencrypt" })}
+        />
       </div>
     </>
   );

@@ -1,7 +1,10 @@
 import type { Status } from "../../client/status";
-import type { Question } from "../../protocol/manifest";
-import { Card } from "../components/layout";
+import { hex } from "../../protocol/encoding";
+import type { Election, Question } from "../../protocol/manifest";
+import { Card, DownloadButton } from "../components/layout";
 import { formatDateTime, formatNumber, formatPercentage, getText, localizeText } from "../text";
+
+const MAXIMUM_DIGIT_COUNT = 8;
 
 type Result = NonNullable<Status["result"]>;
 
@@ -50,7 +53,16 @@ function TurnoutChart({ status }: { status: Status }) {
   );
 }
 
-export function ResultCard({ questions, result }: { questions: Question[]; result: Result }) {
+export function ResultCard({
+  election,
+  result,
+  timeMs,
+}: {
+  election: Election;
+  result: Result;
+  timeMs: number;
+}) {
+  const { questions } = election.manifest;
   if (result.outcome === "too_few_ballots")
     return (
       <Card title="result">
@@ -63,15 +75,40 @@ export function ResultCard({ questions, result }: { questions: Question[]; resul
         {getText("result.summary", {
           count: result.counted_ballot_count,
           invalid: result.invalid_ballot_count,
-        })}
+        })}{" "}
+        {getText("result.certified", { time: formatDateTime(timeMs, true) })}
       </p>
       <div class="grid">
         {questions.map((question) => (
           <QuestionChart key={question.id} question={question} result={result} />
         ))}
       </div>
+      <div class="actions">
+        <DownloadButton
+          label="result.download"
+          fileName="reported-result.json"
+          content={JSON.stringify(
+            { format_version: 1, election_id: hex.encode(election.id), ...result },
+            null,
+            2,
+          )}
+        />
+      </div>
     </Card>
   );
+}
+
+/** Returns the decimal places with which unequal shares differ from each other and from one half. */
+function countDistinguishingDigits(shares: number[]): number {
+  const distinctShares = [...new Set([...shares, 0.5])];
+  let digitCount = 1;
+  while (
+    digitCount < MAXIMUM_DIGIT_COUNT &&
+    new Set(distinctShares.map((share) => formatPercentage(share, digitCount))).size <
+      distinctShares.length
+  )
+    digitCount++;
+  return digitCount;
 }
 
 function QuestionChart({ question, result }: { question: Question; result: Result }) {
@@ -86,16 +123,24 @@ function QuestionChart({ question, result }: { question: Question; result: Resul
     1,
     bars.reduce((sum, bar) => sum + bar.count, 0),
   );
+  const digitCount = countDistinguishingDigits(bars.map(({ count }) => count / answerCount));
+  const [leader, runnerUp] = [...bars].sort((first, second) => second.count - first.count);
+  const margin = leader!.count - (runnerUp?.count ?? 0);
   return (
     <div>
       <h3 {...localizeText(question.text)} />
+      <p>
+        {margin === 0
+          ? getText("result.tie")
+          : getText("result.leader", { choice: leader!.label.children, margin })}
+      </p>
       <ul class="bars">
         {bars.map(({ label, count }, index) => (
           <li key={index}>
             <div class="row">
               <span {...label} />
               <span>
-                <strong>{formatPercentage(count / answerCount)}</strong> ·{" "}
+                <strong>{formatPercentage(count / answerCount, digitCount)}</strong> ·{" "}
                 <data value={count}>{formatNumber(count)}</data>
               </span>
             </div>

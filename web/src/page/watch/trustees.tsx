@@ -22,44 +22,9 @@ const STATES_BY_OUTCOME = {
   accepted: "accepted",
   rejected: "excluded",
 } as const;
-const REPLICA_TONES = {
-  ready: "success",
-  rejoining: "warning",
-  no_recent_tick: "warning",
-  unreachable: "danger",
-};
 
 export function getTrusteeName({ manifest }: Election, { role, index }: TrusteeId): string {
   return manifest[`${role}s`][index]?.name ?? `${role} ${index}`;
-}
-
-export function ReplicasCard({ election, statuses }: { election: Election; statuses: Status[] }) {
-  const replicas = election.manifest.replicas.map(({ name }, index) => ({
-    name,
-    state:
-      statuses.find(({ replica }) => replica.index === index)?.replica.availability ??
-      ("unreachable" as const),
-  }));
-  const count = replicas.filter(({ state }) => state === "ready").length;
-  return (
-    <Card title="replicas.title">
-      <p class="hint">
-        {getText("replicas.summary", {
-          count,
-          total: replicas.length,
-          quorum: election.quorumSize,
-        })}
-      </p>
-      <ul class="replicas">
-        {replicas.map(({ name, state }, index) => (
-          <li key={index} class="row">
-            {name}{" "}
-            <span class={`badge ${REPLICA_TONES[state]}`}>{getText(`replica.${state}`)}</span>
-          </li>
-        ))}
-      </ul>
-    </Card>
-  );
 }
 
 /** Every lease in order, then the mixers whose state no lease shows. */
@@ -74,9 +39,18 @@ export function CascadeCard({ election, status }: { election: Election; status: 
           step.outcome !== "expired",
       ),
   );
+  const acceptedCount = status.trustees.filter(
+    ({ node, cascade }) => node.role === "mixer" && cascade === "accepted",
+  ).length;
   return (
     <Card title="cascade.title">
       <p class="hint">{getText("cascade.text")}</p>
+      <p>
+        {getText("cascade.progress", {
+          count: acceptedCount,
+          total: election.manifest.mixers.length,
+        })}
+      </p>
       <ol class="timeline">
         {status.cascade.map((step) => (
           <TimelineItem
@@ -90,7 +64,8 @@ export function CascadeCard({ election, status }: { election: Election; status: 
             </p>
             {step.evidence && (
               <p>
-                {getText("cascade.evidence")} <span lang="en">{step.evidence}</span>
+                {getText("cascade.invalidShuffle")} {getText("cascade.evidence")}{" "}
+                <span lang="en">{step.evidence}</span>
               </p>
             )}
           </TimelineItem>

@@ -29,6 +29,26 @@ public final class TypedCode {
     return symbols.toString();
   }
 
+  public static int countSymbols(int byteCount) {
+    return Math.ceilDiv(byteCount * Byte.SIZE, BITS_PER_SYMBOL);
+  }
+
+  /** Returns the whole bytes that the normalized {@code symbols} encode. */
+  public static byte[] decodeSymbols(String symbols) {
+    ByteWriter writer = new ByteWriter();
+    int pendingBits = 0;
+    int pendingBitCount = 0;
+    for (int index = 0; index < symbols.length(); index++) {
+      pendingBits = (pendingBits << BITS_PER_SYMBOL) | ALPHABET.indexOf(symbols.charAt(index));
+      pendingBitCount += BITS_PER_SYMBOL;
+      if (pendingBitCount >= Byte.SIZE) {
+        pendingBitCount -= Byte.SIZE;
+        writer.writeUint8((pendingBits >>> pendingBitCount) & 0xff);
+      }
+    }
+    return writer.toBytes();
+  }
+
   /**
    * Returns the first {@code symbolCount} symbols of the hash of {@code label} and {@code symbols}.
    */

@@ -35,14 +35,16 @@ public final class ChallengeCommand implements Callable<Integer> {
   public Integer call() throws IOException {
     // The code reveals a choice, so it is not an argument that a shell would record.
     output.printProgress("Test code:");
-    BallotOpening opening = BallotOpening.parse(Objects.requireNonNullElse(IO.readln(), ""));
+    String code = Objects.requireNonNullElse(IO.readln(), "");
     return board.runWithClient(
         (manifest, client) -> {
           BallotContext context = Futures.await(client.fetchBallotContext(board.getTimeout()));
+          BallotOpening opening =
+              BallotOpening.parse(code, context.electionId(), manifest.getQuestions().size());
           printAnswers(
               manifest.getQuestions(),
-              opening.decryptAnswers(context.electionKey(), manifest.getAnswerCodec()),
-              opening.computeFingerprint(context.electionId()));
+              opening.answers(),
+              opening.computeFingerprint(context, manifest.getAnswerCodec()));
           return ExitStatus.SUCCESS;
         });
   }

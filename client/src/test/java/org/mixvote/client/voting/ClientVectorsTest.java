@@ -94,16 +94,36 @@ class ClientVectorsTest {
   @Test
   void opensBallotsOnlyWithTheirRandomnessAndTheElectionKey() {
     AnswerCodec codec = manifest.getAnswerCodec();
+    BallotContext context = new BallotContext(vectors.electionId(), electionKey);
     for (BallotVector vector : vectors.ballots()) {
-      BallotOpening opening = BallotOpening.parse(vector.opening());
-      assertThat(opening.decryptAnswers(electionKey, codec)).isEqualTo(vector.answers());
-      assertThat(opening.computeFingerprint(vectors.electionId())).isEqualTo(vector.fingerprint());
-      BallotOpening altered = new BallotOpening(opening.ciphertext(), Scalar.ONE);
-      assertThatThrownBy(() -> altered.decryptAnswers(electionKey, codec))
-          .hasMessageStartingWith("challenge.randomness");
-      assertThatThrownBy(() -> opening.decryptAnswers(Point.GENERATOR, codec))
-          .hasMessageStartingWith("challenge.plaintext");
+      BallotOpening opening = BallotOpening.parse(vector.opening(), vectors.electionId(), 2);
+      assertThat(opening.answers()).isEqualTo(vector.answers());
+      assertThat(opening.computeFingerprint(context, codec))
+          .isEqualTo(vector.fingerprint())
+          .isNotEqualTo(
+              new BallotOpening(Scalar.ONE, opening.answers()).computeFingerprint(context, codec))
+          .isNotEqualTo(
+              opening.computeFingerprint(
+                  new BallotContext(vectors.electionId(), Point.GENERATOR), codec));
     }
+    assertThatThrownBy(
+            () -> new BallotOpening(Scalar.ONE, List.of(9, 0)).computeFingerprint(context, codec))
+        .hasMessageStartingWith("challenge.plaintext");
+  }
+
+  @Test
+  void namesATypingErrorAndAnotherElectionInATestCode() {
+    String code = vectors.ballots().getFirst().opening().replace("-", "");
+    for (int index = 0; index < code.length(); index++) {
+      String mistyped =
+          code.substring(0, index)
+              + (code.charAt(index) == 'A' ? 'B' : 'A')
+              + code.substring(index + 1);
+      assertThatThrownBy(() -> BallotOpening.parse(mistyped, vectors.electionId(), 2))
+          .hasMessageContaining("typing error");
+    }
+    assertThatThrownBy(() -> BallotOpening.parse(code, Hash.fromHex("0".repeat(64)), 2))
+        .hasMessageContaining("another election");
   }
 
   @Test

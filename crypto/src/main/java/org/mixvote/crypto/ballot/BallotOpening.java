@@ -1,6 +1,7 @@
 package org.mixvote.crypto.ballot;
 
-import java.util.Base64;
+import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import org.mixvote.common.ByteReader;
 import org.mixvote.common.ByteWriter;
@@ -12,31 +13,52 @@ import org.mixvote.crypto.elgamal.Ciphertext;
 import org.mixvote.math.Point;
 import org.mixvote.math.Scalar;
 
-/** A ciphertext that a voter challenged instead of casting it, with its randomness. */
-public record BallotOpening(Ciphertext ciphertext, Scalar randomness) {
-  private static final int FORMAT_VERSION = 1;
+/** What determines a ciphertext that a voter challenged instead of casting it. */
+public record BallotOpening(Scalar randomness, List<Integer> answers) {
+  private static final int FORMAT_VERSION = 2;
+  private static final int ELECTION_PREFIX_BYTE_COUNT = 2;
+  private static final int FIXED_BYTE_COUNT = 1 + ELECTION_PREFIX_BYTE_COUNT + Scalar.BYTE_COUNT;
+  private static final int CHECKSUM_LENGTH = 4;
   private static final int FINGERPRINT_LENGTH = 24;
 
-  /** Parses the test code that the voting page shows; white space does not matter. */
-  public static BallotOpening parse(String text) {
-    String symbols = text.replaceAll("\\s", "");
-    if (!symbols.matches("[\\w-]{132}")) {
-      throw new MalformedDataException("the test code is not 132 characters of base64url");
+  /** Parses the test code that the voting page shows; letter case and separators do not matter. */
+  public static BallotOpening parse(String text, Hash electionId, int questionCount) {
+    int payloadLength = TypedCode.countSymbols(FIXED_BYTE_COUNT + questionCount);
+    String symbols = TypedCode.normalize(text, payloadLength + CHECKSUM_LENGTH);
+    String payload = symbols.substring(0, payloadLength);
+    if (!symbols.endsWith(
+        TypedCode.computeChecksum("mixvote/v1/test-code-checksum", payload, CHECKSUM_LENGTH))) {
+      throw new MalformedDataException("the test code has a typing error");
     }
-    ByteReader reader = new ByteReader(Base64.getUrlDecoder().decode(symbols));
-    int version = reader.readUint8();
-    if (version != FORMAT_VERSION) {
-      throw new MalformedDataException(
-          "the test code has format version " + version + ", expected " + FORMAT_VERSION);
+    ByteReader reader = new ByteReader(TypedCode.decodeSymbols(payload));
+    if (reader.readUint8() != FORMAT_VERSION
+        || !Arrays.equals(
+            reader.readBytes(ELECTION_PREFIX_BYTE_COUNT),
+            Arrays.copyOf(electionId.toBytes(), ELECTION_PREFIX_BYTE_COUNT))) {
+      throw new MalformedDataException("the test code is of another election or format version");
     }
-    return new BallotOpening(Ciphertext.decode(reader), Scalar.decode(reader));
+    Scalar randomness = Scalar.decode(reader);
+    List<Integer> answers = new ArrayList<>();
+    while (answers.size() < questionCount) {
+      answers.add(reader.readUint8());
+    }
+    return new BallotOpening(randomness, List.copyOf(answers));
   }
 
-  /** Returns the commitment that the voting page showed before the challenge. */
-  public String computeFingerprint(Hash electionId) {
+  /**
+   * Repeats the encryption. An honest voting page showed the same fingerprint before the challenge.
+   */
+  public String computeFingerprint(BallotContext context, AnswerCodec codec) {
+    Point plaintext;
+    try {
+      plaintext = codec.encode(answers);
+    } catch (IllegalArgumentException _) {
+      throw new VerificationException(
+          "challenge.plaintext", "the test code holds no valid answers");
+    }
     ByteWriter writer = new ByteWriter();
-    ciphertext.encode(writer);
-    return computeFingerprint(electionId, writer.toBytes());
+    Ciphertext.encrypt(plaintext, context.electionKey(), randomness).encode(writer);
+    return computeFingerprint(context.electionId(), writer.toBytes());
   }
 
   /** Returns the fingerprint of any ballot, whether it was challenged or cast. */
@@ -47,20 +69,6 @@ public record BallotOpening(Ciphertext ciphertext, Scalar randomness) {
             .writeBytes(ciphertextBytes);
     return TypedCode.formatInGroups(
         TypedCode.encodePrefix(writer.toHash().toBytes(), FINGERPRINT_LENGTH));
-  }
-
-  /** Returns the answers that the tally would have found in the ciphertext. */
-  public List<Integer> decryptAnswers(Point electionKey, AnswerCodec codec) {
-    if (!ciphertext.first().equals(Point.multiplyGenerator(randomness))) {
-      throw new VerificationException(
-          "challenge.randomness", "the randomness is not that of the ciphertext");
-    }
-    return codec
-        .decode(ciphertext.second().subtract(electionKey.multiply(randomness)))
-        .orElseThrow(
-            () ->
-                new VerificationException(
-                    "challenge.plaintext", "the ciphertext holds no valid answers"));
   }
 
   @Override

@@ -11,6 +11,7 @@ import net.jqwik.api.Property;
 import net.jqwik.api.constraints.IntRange;
 import net.jqwik.api.constraints.Size;
 import org.junit.jupiter.api.Test;
+import org.mixvote.common.ByteWriter;
 import org.mixvote.crypto.elgamal.Ciphertext;
 import org.mixvote.math.Point;
 import org.mixvote.math.Scalar;
@@ -59,11 +60,12 @@ class AnswerCodecTest {
   void markedBallotFailsTheSecondDeviceTest() {
     var codec = new AnswerCodec(List.of(2));
     Point marked = listEmbeddings(codec.encode(List.of(1))).get(1);
-    var opening =
-        new BallotOpening(Ciphertext.encrypt(marked, Point.GENERATOR, Scalar.of(7)), Scalar.of(7));
+    var writer = new ByteWriter();
+    Ciphertext.encrypt(marked, Point.GENERATOR, Scalar.of(7)).encode(writer);
+    var context = new BallotContext(new ByteWriter().toHash(), Point.GENERATOR);
 
-    assertThatThrownBy(() -> opening.decryptAnswers(Point.GENERATOR, codec))
-        .hasMessageStartingWith("challenge.plaintext");
+    assertThat(new BallotOpening(Scalar.of(7), List.of(1)).computeFingerprint(context, codec))
+        .isNotEqualTo(BallotOpening.computeFingerprint(context.electionId(), writer.toBytes()));
   }
 
   /** Returns the points that differ from {@code plaintext} at most in the counter, ascending. */

@@ -1,0 +1,87 @@
+/** Connects the voter's store to the browser. */
+import { useLayoutEffect, useMemo, useState } from "preact/hooks";
+import type { Board } from "../../client/board";
+import { hex } from "../../protocol/encoding";
+import { saveLanguage, StorageArea } from "../storage";
+import { deleteScannedCodes } from "../vote/scanned-code-storage";
+import type { VoterEvent, VoterState } from "./state";
+import { VoterStore } from "./store";
+import { createVoterTasks } from "./tasks";
+import { VoterStorage } from "./voter-storage";
+
+const TICK_INTERVAL_MS = 1000;
+
+export type DispatchEvent = (event: VoterEvent) => void;
+
+export interface Voter {
+  state: VoterState;
+  dispatchEvent: DispatchEvent;
+}
+
+/** A phone may discard a hidden tab, and load it again when the voter returns. */
+function isReload(): boolean {
+  const [navigation] = performance.getEntriesByType("navigation") as PerformanceNavigationTiming[];
+  return (
+    navigation?.type === "reload" || ("wasDiscarded" in document && document.wasDiscarded === true)
+  );
+}
+
+function createStore(board: Board, onChange: (state: VoterState) => void): VoterStore {
+  const prefix = `${hex.encode(board.election.id)}/`;
+  return new VoterStore({
+    tasks: createVoterTasks(board),
+    storage: new VoterStorage(
+      new StorageArea(() => localStorage, prefix),
+      new StorageArea(() => sessionStorage, prefix),
+    ),
+    questionCount: board.election.manifest.questions.length,
+    isReload: isReload(),
+    getTimeMs: () => Date.now(),
+    isVisible: () => !document.hidden,
+    generateSessionId: () => Math.random().toString(36),
+    onChange(state) {
+      if (state.step.name !== "codes") deleteScannedCodes();
+      onChange(state);
+    },
+  });
+}
+
+/** `visitEvents` are dispatched once for each new array, before anything of that visit is rendered. */
+export function useVoter(board: Board, visitEvents: VoterEvent[]): Voter {
+  const [, setState] = useState<VoterState>();
+  const [store] = useState(() => createStore(board, setState));
+  useMemo(() => visitEvents.forEach((event) => store.dispatchEvent(event)), [visitEvents]);
+
+  useLayoutEffect(() => {
+    const controller = new AbortController();
+    const options = { signal: controller.signal };
+    const dispatchTick = () => store.dispatchEvent({ type: "tick" });
+    const timer = setInterval(dispatchTick, TICK_INTERVAL_MS);
+    addEventListener("storage", dispatchTick, options);
+    addEventListener("focus", dispatchTick, options);
+    document.addEventListener(
+      "visibilitychange",
+      () => store.dispatchEvent({ type: document.hidden ? "tick" : "resume" }),
+      options,
+    );
+    // The back/forward cache would otherwise keep a voter signed in.
+    addEventListener(
+      "pageshow",
+      (event) => event.persisted && store.dispatchEvent({ type: "leave" }),
+      options,
+    );
+    return () => {
+      controller.abort();
+      clearInterval(timer);
+      store.closeStore();
+    };
+  }, []);
+
+  function dispatchEvent(event: VoterEvent): void {
+    store.dispatchEvent(event);
+    if (event.type !== "finish") return;
+    deleteScannedCodes();
+    saveLanguage(undefined);
+  }
+  return { state: store.state, dispatchEvent };
+}

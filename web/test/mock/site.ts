@@ -1,0 +1,42 @@
+/** Serves the page and a mock board to one browser profile, by intercepting all of its requests. */
+import type { Page } from "playwright-core";
+import { hex } from "../../src/protocol/encoding";
+import { MockBoard } from "./board";
+
+export const BUNDLE_FILE = "dist/index.html";
+export const PAGE_URL = "http://localhost:8080/";
+
+export type Site = Awaited<ReturnType<typeof serveSite>>;
+export type SiteTest = (
+  name: string,
+  run: (page: Page, site: Site) => Promise<void>,
+  board?: MockBoard,
+) => void;
+
+export async function serveSite(page: Page, board = new MockBoard()) {
+  const electionId = hex.encode(board.election.id);
+  const replicas = board.election.replicaKeys.map((_, index) => `${PAGE_URL}${index}`);
+  const site = {
+    board,
+    electionId,
+    replicas,
+    network: "working" as "working" | "losingRequests" | "losingResponses",
+    /** Returns a letter's link with `codes`, by default all of them. */
+    getVoter: (rollIndex: number, codes = board.getCodes(rollIndex)) => ({
+      url: `${PAGE_URL}#election=${electionId}&voter=${rollIndex}&code=${codes.join("&code=")}`,
+    }),
+  };
+  await page.context().route(/^http/, async (route, request) => {
+    const url = new URL(request.url());
+    if (url.pathname === "/") return route.fulfill({ path: BUNDLE_FILE });
+    if (url.pathname === "/election.json")
+      return route.fulfill({ json: { format_version: 1, election_id: electionId, replicas } });
+    if (site.network === "losingRequests") return route.abort();
+    const replicaIndex = Number.parseInt(url.pathname.slice(1));
+    const response = board.handleRequest(replicaIndex, url, request.postDataBuffer() ?? undefined);
+    if (site.network === "losingResponses") return route.abort();
+    const headers = { "access-control-allow-origin": "*" };
+    return route.fulfill({ status: response.status, body: await response.text(), headers });
+  });
+  return site;
+}

@@ -1,0 +1,28 @@
+import assert from "node:assert/strict";
+import { test } from "node:test";
+import { readReceiptFile } from "../src/page/check/receipt-file";
+import { MockBoard } from "./mock/board";
+
+const board = new MockBoard();
+const receipt = Array.from({ length: 12 }, () => board.castBallot(1)).at(-1)!;
+
+test("a receipt survives editors and mail programs", () => {
+  const files = [
+    Buffer.from(`\ufeff${receipt}`, "utf16le"),
+    Buffer.from(`\ufeff${receipt}`, "utf16le").swap16(),
+    Buffer.from(receipt.replaceAll("—", "\x97"), "latin1"),
+    Buffer.from(receipt.replace(/.{72}/g, "$&\n").replaceAll("\n", " \r\n> ")),
+    Buffer.from(`Grüße,\n\n${receipt}\n-- \nSent from my phone`),
+  ];
+  for (const file of files) assert.equal(readReceiptFile(board.election, file).text, receipt);
+});
+
+test("a picture, a damaged receipt and another election's get different messages", () => {
+  const textsByKey = {
+    "check.invalidFile": "\x89PNG",
+    "check.damagedFile": receipt.replace("index 12", "index 11"),
+    "check.otherElection": new MockBoard(7).castBallot(1),
+  };
+  for (const [key, text] of Object.entries(textsByKey))
+    assert.throws(() => readReceiptFile(board.election, Buffer.from(text)), { key });
+});

@@ -1,0 +1,147 @@
+/** Which replicas the page asks, and when, in simulated time. */
+import assert from "node:assert/strict";
+import { test, type TestContext } from "node:test";
+import { setImmediate } from "node:timers/promises";
+import { Board } from "../src/client/board";
+import { waitFor } from "../src/client/http";
+import { ReplicaPool } from "../src/client/replicas";
+import { fetchSchedule, StatusWatcher } from "../src/client/status-watcher";
+import { createVoterTasks } from "../src/page/voter/tasks";
+import { MockBoard } from "./mock/board";
+
+const URLS = Array.from({ length: 7 }, (_, index) => `http://localhost/${index}`);
+const ROUND_TRIP_MS = 40;
+const CAST_LATENCY_MS = 200;
+
+/** Returns a request's latency, which may be Infinity, or "overloaded". */
+type Behavior = (replicaIndex: number, isCast: boolean) => number | "overloaded" | undefined;
+
+/** The page's random order is that of the replica indexes. */
+function startNetwork(context: TestContext, getBehavior: Behavior = () => undefined) {
+  const mock = new MockBoard(URLS.length);
+  const requests: { replicaIndex: number; isCast: boolean; timeMs: number }[] = [];
+  context.mock.timers.enable({ apis: ["setTimeout", "Date"], now: 1_000_000 });
+  context.mock.method(Math, "random", () => 0);
+  context.mock.method(
+    globalThis,
+    "fetch",
+    async (text: string, { body }: { body?: Uint8Array }) => {
+      const url = new URL(text);
+      const replicaIndex = Number.parseInt(url.pathname.slice(1));
+      const isCast = body !== undefined;
+      const behavior =
+        getBehavior(replicaIndex, isCast) ?? (isCast ? CAST_LATENCY_MS : ROUND_TRIP_MS);
+      requests.push({ replicaIndex, isCast, timeMs: Date.now() });
+      if (behavior === "overloaded") return Response.json({ error: behavior }, { status: 503 });
+      await (behavior === Infinity ? new Promise(() => undefined) : waitFor(behavior));
+      return mock.handleRequest(replicaIndex, url, body);
+    },
+  );
+
+  async function runUntilSettled<T>(promise: Promise<T>): Promise<T> {
+    const settlement = Promise.allSettled([promise]);
+    while (!(await Promise.race([settlement, setImmediate(false)]))) context.mock.timers.tick(10);
+    return promise;
+  }
+
+  /** Does what a voter's page does, and returns the cast's latency. */
+  async function castVote(): Promise<number> {
+    const board = await Board.connect(mock.election.id, URLS);
+    const tasks = createVoterTasks(board);
+    await fetchSchedule(board);
+    const { keys } = await tasks.identifyVoter({ voterNumber: "1", codes: mock.getCodes(1) });
+    const startTimeMs = Date.now();
+    assert.ok(
+      "receipt" in
+        (await board.castBallot(tasks.signBallot(keys!, tasks.encryptAnswers(keys!, [1, 1])))),
+    );
+    return Date.now() - startTimeMs;
+  }
+
+  const watcher = new StatusWatcher(new Board(mock.election, new ReplicaPool(URLS)));
+  async function pollStatus() {
+    context.mock.timers.tick(3000);
+    const view = await runUntilSettled(watcher.refreshView());
+    return { ...view, replicaIndexes: requests.splice(0).map(({ replicaIndex }) => replicaIndex) };
+  }
+  return { mock, requests, pollStatus, castVote: () => runUntilSettled(castVote()) };
+}
+
+test("a voter contacts f + 1 replicas, and casts once to the fastest", async (context) => {
+  const { requests, castVote } = startNetwork(context, (index, isCast) =>
+    isCast ? undefined : [90, 70, 40][index],
+  );
+  await castVote();
+  assert.deepEqual(
+    requests.map(({ replicaIndex }) => replicaIndex),
+    [0, 0, 0, 1, 2, 2],
+  );
+});
+
+test("two silent replicas do not delay the cast", async (context) => {
+  const { castVote } = startNetwork(context, (index) => (index < 2 ? Infinity : undefined));
+  assert.equal(await castVote(), CAST_LATENCY_MS);
+});
+
+test("two replicas that answer only lookups delay the cast by less than 1 s", async (context) => {
+  const { requests, castVote } = startNetwork(context, (index, isCast) =>
+    isCast && index < 2 ? Infinity : undefined,
+  );
+  assert.ok((await castVote()) < 1000);
+  assert.equal(new Set(requests.map(({ replicaIndex }) => replicaIndex)).size, 3);
+});
+
+for (const behavior of [1900, "overloaded"] as const) {
+  test(`a board whose casts are ${behavior} gets f + 1 of them in the first second`, async (context) => {
+    let castCount = 0;
+    const { requests, castVote } = startNetwork(context, (_, isCast) =>
+      isCast && ++castCount <= 7 ? behavior : undefined,
+    );
+    await castVote();
+    const casts = requests.filter(({ isCast }) => isCast);
+    assert.equal(casts.filter(({ timeMs }) => timeMs < casts[0]!.timeMs + 1000).length, 3);
+  });
+}
+
+test("a watcher asks one replica, and f + 1 when the phase changes", async (context) => {
+  const { mock, pollStatus } = startNetwork(context);
+  assert.equal((await pollStatus()).replicaIndexes.length, 3);
+  for (let count = 0; count < 20; count++)
+    assert.deepEqual((await pollStatus()).replicaIndexes, [0]);
+  mock.stage = "closed";
+  const { status, condition, replicaIndexes } = await pollStatus();
+  assert.deepEqual([status?.phase, condition, replicaIndexes], ["mixing", "live", [0, 0, 1, 2]]);
+});
+
+test("f replicas can neither announce nor conceal a phase or an outage", async (context) => {
+  const { mock, pollStatus } = startNetwork(context);
+  const frozenStatus = (await pollStatus()).status!;
+  for (const lie of [
+    { phase: "finished" },
+    { replica: { ...frozenStatus.replica, availability: "no_recent_tick" } },
+  ] as const) {
+    const { replicaIndexes } = await pollStatus();
+    mock.alterStatus = (status) =>
+      [replicaIndexes[0], 1].includes(status.replica.index) ? { ...status, ...lie } : status;
+    const { status, condition } = await pollStatus();
+    assert.deepEqual([status?.phase, condition], ["voting", "live"]);
+  }
+  const { replicaIndexes } = await pollStatus();
+  mock.alterStatus = (status) =>
+    status.replica.index === replicaIndexes[0] ? frozenStatus : status;
+  mock.stage = "closed";
+  for (let count = 0; count < 10; count++) await pollStatus();
+  assert.equal((await pollStatus()).status?.phase, "mixing");
+});
+
+test("a watcher that starts during an outage recovers, and its turnout never decreases", async (context) => {
+  const { mock, pollStatus } = startNetwork(context);
+  mock.castBallot(1);
+  mock.stallTimeMs = 1000;
+  assert.equal((await pollStatus()).condition, "interrupted");
+  assert.equal((await pollStatus()).replicaIndexes.length, 1);
+  mock.stallTimeMs = undefined;
+  assert.equal((await pollStatus()).condition, "live");
+  mock.alterStatus = (status) => ({ ...status, turnout: { voter_count: 0, history: [] } });
+  assert.equal((await pollStatus()).status?.turnout.voter_count, 1);
+});

@@ -1,0 +1,118 @@
+import assert from "node:assert/strict";
+import {
+  CAST_BUTTON,
+  castBallot,
+  clickButton,
+  finishSession,
+  inspectScreen,
+  prepareBallot,
+  readScreen,
+  waitForText,
+} from "../browser/steps";
+import { MockBoard } from "../mock/board";
+import type { SiteTest } from "../mock/site";
+
+export function registerSessionTests(testSite: SiteTest): void {
+  testSite("a reload on the review shows nothing of the previous voter", async (page, site) => {
+    await prepareBallot(page, site.getVoter(1));
+    await castBallot(page);
+    await prepareBallot(page, site.getVoter(2));
+    await page.reload();
+    await inspectScreen(page, "reloaded", "The answers entered here were not cast");
+    assert.doesNotMatch(await readScreen(page), /is saved|Tracking code/);
+  });
+
+  testSite("finishing clears the first letter's tab and the storage", async (page, site) => {
+    const [first = "", second = ""] = site.board.getCodes(1);
+    await page.goto(site.getVoter(1, [first]).url);
+    await waitForText(page, "You also need code 2");
+    const secondTab = await page.context().newPage();
+    await prepareBallot(secondTab, site.getVoter(1, ["", second]));
+    await castBallot(secondTab);
+    await finishSession(secondTab);
+    await waitForText(page, "This tab was cleared");
+    for (const field of await page.getByRole("textbox").all())
+      assert.equal(await field.inputValue(), "");
+    assert.equal(await secondTab.evaluate(() => localStorage.length + sessionStorage.length), 0);
+  });
+
+  testSite("a repeated tap does nothing on the next screen", async (page, site) => {
+    await page.setViewportSize({ width: 390, height: 720 });
+    await page.clock.install({ time: 0 });
+    await page.goto(site.getVoter(1).url);
+    await clickButton(page, "Continue");
+    await waitForText(page, "Question 1");
+    await page.clock.pauseAt(300_000);
+    // Every control of the next screen is a candidate for the second tap, whatever the layout.
+    await page.evaluate(() =>
+      document.querySelector("#root")!.addEventListener("click", () => (window.name += "x")),
+    );
+    for (const nextText of ["Question 2", "Review your ballot"]) {
+      await page.getByRole("radio").first().press("Space");
+      const button = page.getByRole("button", { name: "Continue" });
+      await button.evaluate((element) => element.scrollIntoView({ block: "nearest" }));
+      const { x, y } = (await button.boundingBox())!;
+      await page.touchscreen.tap(x + 50, y + 20);
+      await waitForText(page, nextText);
+      await page.evaluate(() => (window.name = ""));
+      await page.clock.runFor(800);
+      await page.touchscreen.tap(x + 55, y + 25);
+      assert.equal(await page.evaluate(() => window.name), "", "the second tap reached the screen");
+      await page.clock.runFor(800);
+    }
+    await page.clock.resume();
+    await castBallot(page);
+  });
+
+  testSite("a device that slept past the idle deadline casts nothing", async (page, site) => {
+    await prepareBallot(page, site.getVoter(1));
+    await page.getByRole("button", { name: CAST_BUTTON }).evaluate((button: HTMLElement) => {
+      const wakeTimeMs = Date.now() + 3_600_000;
+      Date.now = () => wakeTimeMs;
+      button.click();
+    });
+    await waitForText(
+      page,
+      "after 10 minutes without input. The answers entered here were not cast",
+    );
+    assert.equal(site.board.currentBallots.size, 0);
+  });
+
+  testSite("Back and the navigation keep the answers", async (page, site) => {
+    await prepareBallot(page, site.getVoter(1), ["No", "Neither"]);
+    await page.getByRole("button", { name: "Change" }).first().press("Enter");
+    await clickButton(page, "Back");
+    for (const name of ["Vote", "Watch the count", "Vote"])
+      await page.getByRole("link", { name, exact: true }).press("Enter");
+    await waitForText(page, "Review your ballot");
+    assert.deepEqual(await page.locator(".answers strong").allInnerTexts(), ["No", "Neither"]);
+  });
+
+  const text = { en: "Bridge?", it: `Un ponte?\nhttps://example.org/${"x".repeat(80)}` };
+  testSite(
+    "a letter selects the questions' language, and a chosen one outlasts the tab",
+    async (page, site) => {
+      const url = `${site.getVoter(1).url}&lang=it`;
+      await page.goto(url);
+      await clickButton(page, "Continue");
+      await inspectScreen(page, "question-italian", "Un ponte?");
+      assert.equal(await page.locator("h1").innerText(), text.it);
+      await page.getByRole("combobox").selectOption("de");
+      const secondTab = await page.context().newPage();
+      await secondTab.goto(url);
+      await inspectScreen(secondTab, "sign-in-german", "Die Abstimmung endet am");
+      await secondTab.setViewportSize({ width: 320, height: 568 });
+      assert.ok(
+        await secondTab
+          .getByLabel("Code 1")
+          .evaluate((field) => field.scrollWidth <= field.clientWidth),
+        "a code must fit its field",
+      );
+      const { height } = (await secondTab.locator("header").boundingBox())!;
+      assert.ok(height < 568 / 3, `the header is ${height} px high`);
+    },
+    new MockBoard(4, {
+      questions: [{ id: "bridge", text, choices: [{ id: "yes", text: { en: "Yes", it: "Sì" } }] }],
+    }),
+  );
+}

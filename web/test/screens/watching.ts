@@ -1,0 +1,119 @@
+import assert from "node:assert/strict";
+import { inspectScreen, readScreen, waitForText } from "../browser/steps";
+import { BALLOT_TIME_MS, MockBoard } from "../mock/board";
+import { PAGE_URL, type SiteTest } from "../mock/site";
+
+const WATCH_URL = `${PAGE_URL}#page=watch`;
+
+export function registerWatchingTests(testSite: SiteTest): void {
+  testSite(
+    "a stalled board is interrupted, with the date, zone and age",
+    async (page, { board }) => {
+      await page.clock.install({ time: BALLOT_TIME_MS + 26 * 3_600_000 });
+      board.stallTimeMs = BALLOT_TIME_MS;
+      await page.goto(WATCH_URL);
+      await inspectScreen(page, "watch-interrupted", "As of");
+      assert.equal(await page.locator("h1").innerText(), "Voting is interrupted");
+      assert.match(
+        await readScreen(page),
+        /Saved ballots are safe.*As of \d+ Feb 2020, [\d:]+ \S+ \(26 hours ago\)/s,
+      );
+      board.stage = "closed";
+      await page.clock.fastForward(3000);
+      await waitForText(page, "Counting is interrupted");
+      assert.doesNotMatch(await readScreen(page), /Absent/);
+    },
+  );
+
+  testSite(
+    "a reader's lost connection is not reported as the election's fault",
+    async (page, site) => {
+      await page.clock.install();
+      await page.goto(WATCH_URL);
+      await waitForText(page, "Polls are open");
+      site.network = "losingRequests";
+      await page.context().setOffline(true);
+      await page.clock.fastForward(3000);
+      await inspectScreen(page, "watch-offline", "This device is offline");
+      assert.doesNotMatch(
+        await readScreen(page),
+        /too few|of 4|No answer|interrupted|Polls are open/i,
+      );
+    },
+  );
+
+  const mixers = Array.from({ length: 40 }, (_, index) => ({
+    name: `${"Rechenzentrum".repeat(4)} ${index}`,
+  }));
+  const nodes = mixers.map((_, index) => ({ role: "mixer", index }) as const);
+  testSite(
+    "margins and alarms are one replica's claims, and a close result has a leader",
+    async (page, { board }) => {
+      await page.clock.install();
+      board.stage = "closed";
+      board.alterStatus = (status) => ({
+        ...status,
+        waiting: { ...status.waiting, nodes },
+        health: {
+          nodes: [
+            { node: nodes[0]!, state: "unreachable" },
+            { node: nodes[1]!, state: "not_ready", alarm: "log.fork" },
+          ],
+          margins: [
+            {
+              threshold: "voting",
+              role: "replica",
+              available_count: 4,
+              required_count: 3,
+              member_count: 4,
+            },
+            {
+              threshold: "decryption",
+              role: "mixer",
+              available_count: 25,
+              required_count: 27,
+              member_count: 40,
+            },
+          ],
+        },
+      });
+      await page.goto(WATCH_URL);
+      await inspectScreen(page, "watch-health", "As reported by one server, replica");
+      for (const text of [
+        "2 too few",
+        "(log.fork). This is a claim",
+        "No answer",
+        "and 37 more",
+        "0 of 40 mixers",
+      ])
+        await waitForText(page, text);
+
+      const tally = { bridge: { choices: { yes: 1_968_896, no: 1_969_886 }, blank: 5 } };
+      const result = {
+        outcome: "certified",
+        counted_ballot_count: 3_938_787,
+        invalid_ballot_count: 0,
+        tally,
+      } as const;
+      board.alterStatus = (status) => ({ ...status, phase: "finished", result });
+      await page.clock.fastForward(3000);
+      await inspectScreen(page, "watch-close-result", "“No” has the most votes, ahead by 990");
+      assert.match(await readScreen(page), /49\.99%.*50\.01%/s);
+    },
+    new MockBoard(4, { mixers }),
+  );
+
+  testSite("a page that is opened during an outage recovers", async (page) => {
+    await page.clock.install();
+    await page.route(/election\.json/, (route) => route.fulfill({ status: 503 }), { times: 1 });
+    await page.goto(WATCH_URL);
+    await waitForText(page, "service is interrupted");
+    await page.clock.fastForward(20_000);
+    await waitForText(page, "Polls are open");
+  });
+
+  testSite("a truncated link is named as such", async (page, { electionId }) => {
+    await page.goto(`${PAGE_URL}#election=${electionId.slice(0, 40)}`);
+    await waitForText(page, "This link is incomplete");
+  });
+}
