@@ -22,9 +22,26 @@ export interface Receipt {
   checkpoint: Checkpoint;
 }
 
-/** An editor or a mail program may add a byte-order mark or change the line ends. */
+/** A ballot's receipt without white space. Every field but the two numbers has a fixed length. */
+const COMPACT_RECEIPT =
+  /c2sp\.org\/tlog-proof@v1extra(.{356})index(\d{1,15}?)((?:[^=]{43}=){0,64}?)(mixvote\/v1\/[0-9a-f]{64})(\d{1,15}?)([^=]{43}=)/;
+const COMPACT_SIGNATURE = /(mixvote\/replica\/\d{1,2}?)([^=]{91}=)/g;
+
+/** Undoes an editor's or a mail program's encoding, wrapping, quoting and surrounding text. */
 export function decodeReceiptFile(bytes: Uint8Array): string {
-  return `${decodeUtf8(bytes).replaceAll("\r\n", "\n").trim()}\n`;
+  // Only ASCII characters carry data, and their bytes are equal in UTF-8, UTF-16 and ANSI.
+  const symbols = new TextDecoder("latin1").decode(bytes).replace(/[^\w+/=.@-]/g, "");
+  const [, entry, logIndex, proof = "", origin, size, root] = COMPACT_RECEIPT.exec(symbols) ?? [];
+  if (!entry) return `${decodeUtf8(bytes).replaceAll("\r\n", "\n").trim()}\n`;
+  return [
+    `c2sp.org/tlog-proof@v1\nextra ${entry}\nindex ${logIndex}`,
+    proof.replaceAll("=", "=\n"),
+    `${origin}\n${size}\n${root}\n`,
+    ...[...symbols.matchAll(COMPACT_SIGNATURE)].map(
+      ([, name, signature]) => `— ${name} ${signature}`,
+    ),
+    "",
+  ].join("\n");
 }
 
 export function parseReceipt(election: Election, text: string): Receipt {
