@@ -433,7 +433,7 @@ components:
       type: object
       required: [format_version, nonce, rehearsal, title, questions, opening_time, closing_time, revoting_allowed, revote_interval_ms, minimum_ballot_count, timeouts, replicas, mixers, registrars, replica_committee, mixer_committee, roll]
       properties:
-        format_version: {type: integer, const: 1}
+        format_version: {type: integer, enum: [1, 2]}
         nonce: {$ref: "#/components/schemas/Hash"}
         rehearsal: {type: boolean}
         title: {type: object, additionalProperties: {type: string}}
@@ -444,6 +444,7 @@ components:
         revote_interval_ms: {$ref: "#/components/schemas/Count"}
         minimum_ballot_count: {$ref: "#/components/schemas/Count"}
         timeouts: {type: object, additionalProperties: {$ref: "#/components/schemas/Count"}}
+        rules: {type: object, description: Absent in version 1}
         replicas: {type: array, items: {type: object}}
         mixers: {type: array, items: {type: object}}
         registrars: {type: array, items: {type: object}}
