@@ -1,16 +1,22 @@
 import assert from "node:assert/strict";
 import { test } from "node:test";
-import { formatReport } from "../src/verifier/report";
+import { type CheckResult, formatReport } from "../src/verifier/report";
 import { listSampleNames, loadSample, verifySample } from "./verifier/samples";
 
-const PROOF_CHECK = /\b(ballot|dkg|commitment|posc|shuffle|ccpos)\.[a-z_]+(?=:)/;
+const DETAIL_CHECK =
+  /\b((ballot|dkg|commitment|posc|shuffle|ccpos|reissue)\.[a-z_]+|[a-z]+\.signature)(?=:)/;
 
-/** Keeps the parts of a failure message that the specification fixes. */
-function extractReason(failure = "") {
+/** Keeps the parts of the last check that the specification fixes. */
+function extractReason(checks: CheckResult[]) {
+  const { name, passed, detail, broken_rule, log_index, entry_type, author } = checks.at(-1)!;
   return {
-    check: failure.split(":")[0],
-    logIndex: /log entry (\d+)/.exec(failure)?.[1],
-    proofCheck: PROOF_CHECK.exec(failure)?.[0],
+    name,
+    broken_rule,
+    log_index,
+    entry_type,
+    author,
+    detail: passed || name === "result" ? detail : DETAIL_CHECK.exec(detail)?.[0],
+    trustees: detail.match(/\[(mixer|replica) .*?\]/g),
   };
 }
 
@@ -21,13 +27,10 @@ for (const name of listSampleNames()) {
     const report = await verifySample(sample);
 
     assert.deepEqual(
-      extractReason(report.failure),
-      extractReason(expected.failure),
+      extractReason(report.checks),
+      extractReason(expected.checks),
       `expected: ${expected.failure}\nactual: ${report.failure}`,
     );
-    const { broken_rule = "", log_index } = report.checks.at(-1)!;
-    assert.equal(broken_rule, extractReason(expected.failure).check);
-    assert.equal(log_index?.toString(), extractReason(expected.failure).logIndex);
     assert.equal(report.verified, expected.verified);
     assert.deepEqual(JSON.parse(JSON.stringify(report)).facts, expected.facts);
     assert.ok(formatReport(report).includes(expected.fact_lines.join("\n")), formatReport(report));
@@ -46,8 +49,8 @@ for (const name of listSampleNames()) {
       expected.accepted_shuffles,
     );
     assert.deepEqual(
-      report.misconduct.map((line) => line.replace(/: log entry \d+:( \S+):.*/, "$1")).sort(),
-      expected.misconduct.map(({ trustee, check }) => `${trustee} ${check}`).sort(),
+      report.misconduct.map((line) => line.replace(/: log entry \d+:( \S+):.*/, "$1")),
+      expected.misconduct.map(({ trustee, check }) => `${trustee} ${check}`),
     );
   });
 }

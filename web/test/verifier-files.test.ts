@@ -1,18 +1,23 @@
 /** The second verifier on damaged copies of an archive, and as a command. */
 import assert from "node:assert/strict";
-import { execFile } from "node:child_process";
 import { once } from "node:events";
-import { appendFile, cp, mkdtemp, readFile, rm, writeFile } from "node:fs/promises";
+import { appendFile, cp, readFile, rm, writeFile } from "node:fs/promises";
 import { createServer, type RequestListener } from "node:http";
 import type { AddressInfo } from "node:net";
-import { tmpdir } from "node:os";
 import { join } from "node:path";
 import { test, type TestContext } from "node:test";
 import { concatBytes, encodeUint } from "../src/protocol/encoding";
 import { hashLeaf } from "../src/protocol/merkle";
 import { openSource } from "../src/verifier/board/source";
 import { formatTilePath } from "../src/verifier/board/tiled-log";
-import { loadSample, readSampleLog, type Sample, verifySample } from "./verifier/samples";
+import { createDirectory, runCommand, runScript } from "./verifier/command";
+import {
+  listSampleNames,
+  loadSample,
+  readSampleLog,
+  type Sample,
+  verifySample,
+} from "./verifier/samples";
 
 const ALTERATIONS: Record<string, (bytes: Uint8Array) => Uint8Array | undefined> = {
   "with a flipped bit": (bytes) => bytes.with(bytes.length >> 1, bytes[bytes.length >> 1]! ^ 1),
@@ -23,8 +28,7 @@ const ALTERATIONS: Record<string, (bytes: Uint8Array) => Uint8Array | undefined>
 
 async function copySample(context: TestContext, name: string): Promise<Sample> {
   const sample = loadSample(name);
-  const directory = await mkdtemp(join(tmpdir(), "mixvote-verifier-"));
-  context.after(() => rm(directory, { recursive: true }));
+  const directory = await createDirectory(context);
   await cp(sample.directory, directory, { recursive: true });
   return { ...sample, directory };
 }
@@ -34,14 +38,6 @@ async function startServer(context: TestContext, listener: RequestListener): Pro
   context.after(() => server.close().closeAllConnections());
   await once(server, "listening");
   return `http://127.0.0.1:${(server.address() as AddressInfo).port}`;
-}
-
-function runCommand(...commandArguments: string[]) {
-  return new Promise<{ status: unknown; stdout: string; stderr: string }>((resolve) =>
-    execFile(process.execPath, ["dist/verify.mjs", ...commandArguments], (error, stdout, stderr) =>
-      resolve({ status: error ? error.code : 0, stdout, stderr }),
-    ),
-  );
 }
 
 for (const [alterationIndex, [description, alterBytes]] of Object.entries(ALTERATIONS).entries()) {
@@ -128,7 +124,13 @@ test("the command verifies a mirror that is briefly unavailable", async (context
   assert.match(stderr, /commitments and shuffles: \d+ of \d+/);
   const expected = await verifySample(sample);
   expected.checks = expected.checks.filter(({ name }) => name !== "files");
-  assert.equal(stdout, `${JSON.stringify(expected)}\n`);
+  const { format_version, program, time, sources, election_id, ...report } = JSON.parse(stdout);
+  assert.equal(JSON.stringify(report), JSON.stringify(expected));
+  assert.deepEqual(
+    [format_version, `${program}\n`, sources, election_id],
+    [1, (await runCommand("--version")).stdout, [`${url}/mirror`], sample.verdict.election_id],
+  );
+  assert.match(time, /^\d{4}-.*Z$/);
 });
 
 test("the second verifier refuses missing, oversized and redirected responses", async (context) => {
@@ -147,7 +149,7 @@ test("the command exits 1 for an unfinished board or another id, and 2 for wrong
   const { directory, verdict } = loadSample("bad-unfinished");
   const cases = [
     [verdict.election_id.toUpperCase(), 1, /error: audit\.unfinished/],
-    ["00".repeat(32), 1, /error: manifest\.id/],
+    ["00".repeat(32), 1, /error: manifest\.election_id/],
     ["2a67", 2, /--election-id is "2a67", expected 64 hexadecimal digits/],
   ] as const;
   for (const [electionId, expectedStatus, expectedError] of cases) {
@@ -157,3 +159,36 @@ test("the command exits 1 for an unfinished board or another id, and 2 for wrong
     assert.doesNotMatch(stdout, /^VERIFIED/m);
   }
 });
+
+test("the command refuses a repeated option", async () => {
+  const { directory, verdict } = loadSample("good-never-opened");
+  const { status, stderr } = await runCommand(
+    directory,
+    `--election-id=${"00".repeat(32)}`,
+    `--election-id=${verdict.election_id}`,
+  );
+  assert.equal(status, 2);
+  assert.match(stderr, /--election-id is given more than once/);
+});
+
+for (const check of ["ballot.proof", "aggregate.proof"]) {
+  test(`a failed batch fails the run although a planted bug skips ${check}`, async (context) => {
+    const { directory, verdict } = listSampleNames()
+      .map(loadSample)
+      .find((sample) => JSON.stringify(sample.verdict).includes(check))!;
+    const script = join(await createDirectory(context), "verify.mjs");
+    const source = await readFile("dist/verify.mjs", "utf8");
+    await writeFile(
+      script,
+      source.replace(/function requireEquations\((\w+).*/, `$& if ($1 === "${check}") return;`),
+    );
+    const { stdout } = await runScript(
+      script,
+      directory,
+      `--election-id=${verdict.election_id}`,
+      "--threads=1",
+      "--json",
+    );
+    assert.equal(JSON.parse(stdout).checks.at(-1).broken_rule, "batch.disagreement");
+  });
+}

@@ -1,8 +1,10 @@
 import assert from "node:assert/strict";
+import { writeFile } from "node:fs/promises";
 import { test } from "node:test";
 import { decodeBallot, isBallotEntry } from "../src/protocol/ballot";
 import { base64 } from "../src/protocol/encoding";
 import { createReferenceTree } from "./reference-tree";
+import { createDirectory, runCommand } from "./verifier/command";
 import { loadSample, readSampleLog, verifySample } from "./verifier/samples";
 
 /** Returns a receipt for each ballot of the sample, under its final checkpoint. */
@@ -21,7 +23,9 @@ async function buildReceipts(sampleName: string) {
 }
 
 async function checkReceipt(sampleName: string, receipt: string) {
-  const report = await verifySample(loadSample(sampleName), { receipt });
+  const report = await verifySample(loadSample(sampleName), {
+    receipts: [{ file: "receipt", text: receipt }],
+  });
   return report.verified ? report.receipt_status : report.failure!.split(":")[0];
 }
 
@@ -44,8 +48,32 @@ test("a receipt must be intact, and its checkpoint on the board's log", async ()
   assert.equal(await checkReceipt("good-too-few-ballots", ofSmallElection!.text), "not_counted");
   assert.equal(await checkReceipt("good-honest", ofFork!.text), "log.fork");
   assert.equal(await checkReceipt("good-too-few-ballots", ofLongerLog!.text), "log.fork");
-  assert.equal(await checkReceipt("good-honest", misplaced), "log.inclusion");
-  assert.equal(await checkReceipt("good-honest", ""), "receipt.encoding");
+  assert.equal(await checkReceipt("good-honest", misplaced), "invalid");
+  assert.equal(await checkReceipt("good-honest", ""), "invalid");
+});
+
+test("the command checks every receipt, and blames the board only for a fork", async (context) => {
+  const { directory, verdict } = loadSample("good-too-few-ballots");
+  const receiptDirectory = await createDirectory(context);
+  await writeFile(
+    `${receiptDirectory}/good`,
+    (await buildReceipts("good-too-few-ballots"))[0]!.text,
+  );
+  await writeFile(`${receiptDirectory}/fork`, (await buildReceipts("good-honest")).at(-1)!.text);
+  await writeFile(`${receiptDirectory}/letter`, "Dear voter");
+  const checkReceipts = (...names: string[]) =>
+    runCommand(
+      directory,
+      `--election-id=${verdict.election_id}`,
+      ...names.map((name) => `--receipt=${receiptDirectory}/${name}`),
+    );
+
+  const forked = await checkReceipts("fork", "good");
+  assert.equal(forked.status, 1);
+  assert.match(forked.stdout, /log\.fork: .*\/fork.*\nNOT VERIFIED/);
+  const invalid = await checkReceipts("letter", "good");
+  assert.equal(invalid.status, 2);
+  assert.match(invalid.stdout, /letter: INVALID .*\n.*good: not_counted\nVERIFIED/);
 });
 
 test("computes the root of a prefix from tiles", async () => {

@@ -53,6 +53,6 @@ test("./verify reads from a mirror only if SSL_CERT_FILE names its issuer", asyn
   assert.equal(requestCount, 0);
 
   await assert.rejects(runVerifier(join(directory, "certificate.pem")), {
-    stderr: /error: manifest\.id/,
+    stderr: /error: manifest\.election_id/,
   });
 });

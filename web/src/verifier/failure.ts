@@ -1,4 +1,6 @@
 import { VerificationError } from "../protocol/encoding";
+import type { Trustee } from "./election";
+import type { Misconduct } from "./transcript/context";
 
 /** A failed check as plain data, which can cross a thread boundary. */
 export interface Failure {
@@ -6,15 +8,20 @@ export interface Failure {
   detail: string;
 }
 
-/** A failed check of one log entry. */
+/** A failure of an election, with the entry that causes it and the misconduct that explains it. */
 export class EntryError extends VerificationError {
   constructor(
     check: string,
     detail: string,
-    readonly logIndex: number,
+    readonly entry: { logIndex: number; type: string; author: string },
+    readonly misconduct: Misconduct[] = [],
   ) {
     super(check, detail);
   }
+}
+
+export function formatTrustees(trustees: Trustee[]): string {
+  return `[${trustees.map(({ name }) => name).join(", ")}]`;
 }
 
 /** Returns the check that `verify` fails, if any. Other errors are local faults and propagate. */

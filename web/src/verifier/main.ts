@@ -3,6 +3,7 @@ import { readFileSync, statSync } from "node:fs";
 import { availableParallelism, totalmem } from "node:os";
 import { parseArgs } from "node:util";
 import { parentPort } from "node:worker_threads";
+import { version } from "../../package.json";
 import { hex } from "../protocol/encoding";
 import { decodeReceiptFile, MAXIMUM_RECEIPT_BYTE_COUNT } from "../protocol/receipt";
 import { openSource } from "./board/source";
@@ -14,17 +15,21 @@ import type { ProgressListener } from "./transcript/context";
 import { verifyBoard } from "./verify-board";
 
 const PROGRESS_INTERVAL_MS = 2000;
-const USAGE = `Usage: verify SOURCE --election-id HEX [--receipt FILE] [--threads COUNT] [--json]
+const PROGRAM = `mixvote verify ${version}`;
+const REPORT_FORMAT_VERSION = 1;
+const USAGE = `Usage: verify SOURCE --election-id HEX [--receipt FILE]... [--threads COUNT] [--json]
 
 Verifies a whole election, independently of mixvote audit.
 
   SOURCE             An archive directory, or the URL of a replica or a static mirror
   --election-id HEX  The published SHA-256 of the manifest
-  --receipt FILE     Also tell whether this receipt's ballot was counted
+  --receipt FILE     Also tell whether this receipt's ballot was counted; repeatable
   --threads COUNT    Worker threads, each with a heap of up to ${WORKER_HEAP_MIB} MiB; default: one per core
   --json             Print the report as one JSON object
+  --version          Show the version
 
-Exit status: 0 verified, 1 not verified (an unfinished election too), 2 wrong usage.
+Exit status: 0 verified, 1 not verified (an unfinished election too), 2 wrong usage
+or an invalid receipt file.
 Limits: ${MAXIMUM_ROLL_SIZE} credentials, ${MAXIMUM_LOGGED_BALLOT_COUNT} logged ballots.`;
 
 function readReceipt(file: string): string {
@@ -38,19 +43,27 @@ function getDefaultThreadCount(): number {
   return Math.min(availableParallelism(), Math.ceil(totalmem() / (2 * WORKER_HEAP_MIB * 2 ** 20)));
 }
 
-/** Returns undefined for --help. */
+/** Returns the text to print for --help and --version. */
 function parseOptions() {
-  const { values, positionals } = parseArgs({
+  const { values, positionals, tokens } = parseArgs({
     allowPositionals: true,
+    tokens: true,
     options: {
       "election-id": { type: "string", default: "" },
-      receipt: { type: "string" },
+      receipt: { type: "string", multiple: true, default: [] },
       threads: { type: "string", default: String(getDefaultThreadCount()) },
       json: { type: "boolean" },
+      version: { type: "boolean" },
       help: { type: "boolean", short: "h" },
     },
   });
-  if (values.help) return undefined;
+  if (values.help) return USAGE;
+  if (values.version) return PROGRAM;
+  const names = tokens.flatMap((token) => (token.kind === "option" ? [token.name] : []));
+  const repeatedName = names.find(
+    (name, index) => name !== "receipt" && names.indexOf(name) < index,
+  );
+  if (repeatedName) throw new Error(`--${repeatedName} is given more than once`);
   const { threads, receipt } = values;
   // Letters and certificates print the id in groups.
   const electionId = values["election-id"].replace(/\s/g, "");
@@ -64,7 +77,8 @@ function parseOptions() {
   return {
     source: openSource(positionals[0]!),
     electionId: hex.decode(electionId),
-    receipt: receipt === undefined ? undefined : readReceipt(receipt),
+    sources: positionals,
+    receipts: receipt.map((file) => ({ file, text: readReceipt(file) })),
     threadCount: Number(threads),
     isJson: values.json,
   };
@@ -90,16 +104,35 @@ async function runCommand(): Promise<number> {
     console.error(`error: ${(error as Error).message}\n\n${USAGE}`);
     return 2;
   }
-  if (!options) {
-    console.log(USAGE);
+  if (typeof options === "string") {
+    console.log(options);
     return 0;
   }
   const runner = new WorkerPool(new URL(import.meta.url), options.threadCount);
   const report = await verifyBoard({ ...options, runner, reportProgress: createProgressPrinter() });
   await runner.close();
-  console.log(options.isJson ? JSON.stringify(report) : formatReport(report));
-  if (!report.verified) console.error(`error: ${report.failure}`);
-  return report.verified ? 0 : 1;
+  const header = {
+    format_version: REPORT_FORMAT_VERSION,
+    program: PROGRAM,
+    time: new Date().toISOString().replace(/\.\d+/, ""),
+    sources: options.sources,
+    election_id: hex.encode(options.electionId),
+  };
+  if (options.isJson) {
+    console.log(JSON.stringify({ ...header, ...report }));
+  } else {
+    console.log(`Report of ${PROGRAM} at ${header.time}\nElection id: ${header.election_id}`);
+    console.log(`Sources: ${header.sources.join(", ")}\n\n${formatReport(report)}`);
+  }
+  if (!report.verified) {
+    console.error(`error: ${report.failure}`);
+    return 1;
+  }
+  const invalidReceipts = report.receipts!.filter(({ status }) => status === "invalid");
+  for (const { file, reason } of invalidReceipts) {
+    console.error(`error: ${file} is not the receipt of a ballot of this election: ${reason}`);
+  }
+  return invalidReceipts.length > 0 ? 2 : 0;
 }
 
 if (parentPort) serveTasks(parentPort);

@@ -7,7 +7,7 @@ import { EntryError } from "./failure";
 import type { ElectionState } from "./state/election-state";
 import type { Totals } from "./state/trustee-entry";
 import type { Misconduct } from "./transcript/context";
-import type { ReceiptStatus } from "./transcript/receipts";
+import type { ReceiptResult } from "./transcript/receipts";
 
 export interface CheckResult {
   name: string;
@@ -15,6 +15,8 @@ export interface CheckResult {
   detail: string;
   broken_rule?: string;
   log_index?: number;
+  entry_type?: string;
+  author?: string;
 }
 
 export interface Report {
@@ -29,7 +31,26 @@ export interface Report {
   misconduct: string[];
   facts?: Facts;
   checks: CheckResult[];
-  receipt_status?: ReceiptStatus;
+  checkpoint?: { size: number; root: string };
+  receipts?: ReceiptResult[];
+  /** Present for exactly one receipt. */
+  receipt_status?: ReceiptResult["status"];
+}
+
+function describeMisconduct(misconduct: Misconduct[]) {
+  const authors = [...new Set(misconduct.map(({ author }) => author))];
+  return {
+    cheating_mixer_indexes: authors
+      .filter(({ committee }) => committee.role === "mixer")
+      .map(({ index }) => index)
+      .sort((a, b) => a - b),
+    misconduct: misconduct
+      .toSorted((a, b) => a.logIndex - b.logIndex)
+      .map(
+        ({ author, logIndex, check, detail }) =>
+          `${author.name}: log entry ${logIndex}: ${check}: ${detail}`,
+      ),
+  };
 }
 
 export function buildFailureReport(
@@ -37,12 +58,15 @@ export function buildFailureReport(
   stepName: string,
   error: Error,
 ): Report {
+  const { entry, misconduct = [] }: Partial<EntryError> = error instanceof EntryError ? error : {};
   const failedCheck = {
     name: stepName,
     passed: false,
     detail: error.message,
     broken_rule: error instanceof VerificationError ? error.check : undefined,
-    log_index: error instanceof EntryError ? error.logIndex : undefined,
+    log_index: entry?.logIndex,
+    entry_type: entry?.type,
+    author: entry?.author,
   };
   return {
     verified: false,
@@ -52,8 +76,7 @@ export function buildFailureReport(
     invalid_ballot_count: 0,
     tally: {},
     accepted_shuffles: [],
-    cheating_mixer_indexes: [],
-    misconduct: [],
+    ...describeMisconduct(misconduct),
     checks: [...passedChecks, failedCheck],
   };
 }
@@ -84,15 +107,7 @@ export function buildSuccessReport(
     accepted_shuffles: [...state.cascade.shuffles]
       .filter(([, { decision }]) => decision === "accepted")
       .map(([{ committee, index }]) => ({ role: committee.role, index })),
-    cheating_mixer_indexes: state.election.committees.mixer.members
-      .filter((mixer) => misconduct.some(({ author }) => author === mixer))
-      .map((mixer) => mixer.index),
-    misconduct: misconduct
-      .toSorted((a, b) => a.logIndex - b.logIndex)
-      .map(
-        ({ author, logIndex, check, detail }) =>
-          `${author.name}: log entry ${logIndex}: ${check}: ${detail}`,
-      ),
+    ...describeMisconduct(misconduct),
     facts,
     checks,
   };
@@ -108,6 +123,9 @@ export function formatReport(report: Report): string {
     lines.push(`Question ${id}: ${totals.join(", ")}`);
   }
   lines.push(...report.misconduct.map((line) => `Misconduct of ${line}`));
+  for (const { file, status, reason } of report.receipts ?? []) {
+    lines.push(`Receipt ${file}: ${reason ? `INVALID (${reason})` : status}`);
+  }
   const counts = `${report.counted_ballot_count} ballots counted, ${report.invalid_ballot_count} of them invalid`;
   lines.push(report.verified ? `VERIFIED: ${report.outcome}, ${counts}` : "NOT VERIFIED");
   return lines.join("\n");

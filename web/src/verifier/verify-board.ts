@@ -1,6 +1,6 @@
 /** The steps of docs/specification.md, in order. */
 import { formatCheckpoint, MAXIMUM_NOTE_BYTE_COUNT, parseCheckpoint } from "../protocol/checkpoint";
-import { decodeUtf8, hex, requireCheck } from "../protocol/encoding";
+import { decodeUtf8, hex, requireCheck, VerificationError } from "../protocol/encoding";
 import { POINT_BYTE_COUNT } from "../protocol/group";
 import { verifyArchiveFiles } from "./board/archive";
 import { type BlobReference, readBlob } from "./board/blobs";
@@ -14,21 +14,29 @@ import { tryDecompressPoint } from "./math/points";
 import { buildFailureReport, buildSuccessReport, type CheckResult, type Report } from "./report";
 import { ElectionState } from "./state/election-state";
 import type { TaskRunner } from "./threads/tasks";
-import type { Misconduct, ProgressListener, TranscriptContext } from "./transcript/context";
+import {
+  createMisconductList,
+  type ProgressListener,
+  type TranscriptContext,
+} from "./transcript/context";
 import { verifyCounting } from "./transcript/counting";
 import { verifyMixing } from "./transcript/mixing";
-import { verifyReceipt } from "./transcript/receipts";
+import { type ReceiptFile, type ReceiptResult, verifyReceipt } from "./transcript/receipts";
 import { replayLog } from "./transcript/replay";
 
 const MAXIMUM_MANIFEST_BYTE_COUNT = 4 * 2 ** 20;
+/** The specification's rule for each check of the manifest's decoder that is not about content. */
+const MANIFEST_RULES: Record<string, string> = {
+  "manifest.id": "manifest.election_id",
+  "manifest.roll_signature": "manifest.roll_signature",
+};
 
 export interface VerificationRequest {
   source: BoardSource;
   electionId: Uint8Array;
   runner: TaskRunner;
   reportProgress: ProgressListener;
-  /** The text of a receipt file. */
-  receipt?: string;
+  receipts?: ReceiptFile[];
 }
 
 type StepRunner = <T>(
@@ -42,10 +50,13 @@ export function getRollReference({ manifest: { roll } }: Election): BlobReferenc
 }
 
 async function readElection({ source, electionId }: VerificationRequest): Promise<Election> {
-  return verifyManifest(
-    await source.readFile("manifest.json", MAXIMUM_MANIFEST_BYTE_COUNT),
-    electionId,
-  );
+  const bytes = await source.readFile("manifest.json", MAXIMUM_MANIFEST_BYTE_COUNT);
+  try {
+    return verifyManifest(bytes, electionId);
+  } catch (error) {
+    if (!(error instanceof VerificationError)) throw error;
+    throw new VerificationError(MANIFEST_RULES[error.check] ?? "manifest.content", error.detail);
+  }
 }
 
 async function openLog(source: BoardSource, election: Election) {
@@ -82,20 +93,22 @@ async function requireOutcome({ outcome }: ElectionState, logSize: number): Prom
   return outcome;
 }
 
-async function verifyBlobs({
-  source,
-  state: { storedBlobs },
-  reportProgress,
-}: TranscriptContext): Promise<number> {
-  for (const [index, blob] of storedBlobs.entries()) {
+/** Returns the number of distinct blobs, with the roll. */
+async function verifyBlobs({ source, state, reportProgress }: TranscriptContext): Promise<number> {
+  const blobs = [getRollReference(state.election), ...state.storedBlobs];
+  for (const [index, blob] of blobs.entries()) {
     await readBlob(source, blob);
-    reportProgress("blobs", index + 1, storedBlobs.length);
+    reportProgress("blobs", index + 1, blobs.length);
   }
-  return storedBlobs.length;
+  return new Set(blobs.map(({ id }) => id)).size;
 }
 
-async function runSteps(request: VerificationRequest, runStep: StepRunner) {
-  const { source, receipt } = request;
+async function runSteps(
+  request: VerificationRequest,
+  runStep: StepRunner,
+  audited: Pick<Report, "checkpoint">,
+) {
+  const { source, receipts = [] } = request;
   const election = await runStep(
     "manifest",
     () => readElection(request),
@@ -109,18 +122,14 @@ async function runSteps(request: VerificationRequest, runStep: StepRunner) {
   const { checkpoint, log } = await runStep(
     "checkpoint",
     () => openLog(source, election),
-    ({ log: { size } }) => `a quorum of replicas signed a log of ${size} entries`,
+    ({ checkpoint: { size, root } }) =>
+      `a quorum of replicas signed a log of ${size} entries with the root ${hex.encode(root)}`,
   );
+  audited.checkpoint = { size: log.size, root: hex.encode(checkpoint.root) };
   const state = new ElectionState(election, roll);
   const recorder = new FactsRecorder(state, roll);
-  const misconduct = new Map<number, Misconduct>();
-  const context: TranscriptContext = {
-    ...request,
-    state,
-    reportMisconduct({ author, logIndex }, failure) {
-      if (!misconduct.has(logIndex)) misconduct.set(logIndex, { author, logIndex, ...failure });
-    },
-  };
+  const { misconduct, reportMisconduct } = createMisconductList();
+  const context: TranscriptContext = { ...request, state, reportMisconduct };
   await runStep(
     "log",
     () => replayLog(context, log, recorder),
@@ -158,25 +167,28 @@ async function runSteps(request: VerificationRequest, runStep: StepRunner) {
   await runStep(
     "blobs",
     () => verifyBlobs(context),
-    (blobCount) => `all ${blobCount} blobs that entries name match their hashes`,
+    (blobCount) => `${blobCount} blobs match their hashes`,
   );
-  const receiptStatus =
-    receipt === undefined
-      ? undefined
-      : await runStep(
-          "receipt",
-          () => verifyReceipt(state, log, receipt),
-          (status) => `the receipt's ballot has the status ${status}`,
-        );
-  return { state, misconduct: [...misconduct.values()], facts, totals, receiptStatus };
+  const receiptResults: ReceiptResult[] = [];
+  for (const receipt of receipts) {
+    receiptResults.push(
+      await runStep(
+        "receipt",
+        () => verifyReceipt(state, log, receipt),
+        ({ file }) => `${file} proves no fork`,
+      ),
+    );
+  }
+  return { state, misconduct, facts, totals, receiptResults };
 }
 
 /** Stops at the first step that fails, whether from the board's data or from a local fault. */
 export async function verifyBoard(request: VerificationRequest): Promise<Report> {
   const checks: CheckResult[] = [];
+  const audited = {};
   let currentStepName = "";
   try {
-    const { state, misconduct, facts, totals, receiptStatus } = await runSteps(
+    const { state, misconduct, facts, totals, receiptResults } = await runSteps(
       request,
       async (name, verify, describeResult) => {
         currentStepName = name;
@@ -184,12 +196,15 @@ export async function verifyBoard(request: VerificationRequest): Promise<Report>
         checks.push({ name, passed: true, detail: describeResult(result) });
         return result;
       },
+      audited,
     );
     return {
       ...buildSuccessReport(checks, state, misconduct, facts, totals),
-      receipt_status: receiptStatus,
+      ...audited,
+      receipts: receiptResults,
+      receipt_status: receiptResults.length === 1 ? receiptResults[0]!.status : undefined,
     };
   } catch (error) {
-    return buildFailureReport(checks, currentStepName, error as Error);
+    return { ...buildFailureReport(checks, currentStepName, error as Error), ...audited };
   }
 }

@@ -1,6 +1,6 @@
 /** Untrusted copies of the static layout of docs/specification/log.md. */
-import { readdir, readFile, stat } from "node:fs/promises";
-import { join, relative, sep } from "node:path";
+import { readdir, readFile, realpath, stat } from "node:fs/promises";
+import { join } from "node:path";
 import { setTimeout as sleep } from "node:timers/promises";
 import { requireCheck, VerificationError } from "../../protocol/encoding";
 
@@ -23,6 +23,28 @@ function requireSize(path: string, byteCount: number, maximumByteCount: number):
   );
 }
 
+/** Follows symbolic links. A link without a target counts as a file. */
+async function listDirectory(
+  directory: string,
+  prefix: string,
+  ancestors: string[],
+): Promise<string[]> {
+  const realPath = await realpath(directory);
+  if (ancestors.includes(realPath)) throw new Error(`${directory} is a cycle of symbolic links`);
+  const paths: string[][] = [];
+  for (const name of await readdir(directory)) {
+    if (prefix + name === "lost+found") continue;
+    const child = join(directory, name);
+    const isDirectory = (await stat(child).catch(() => undefined))?.isDirectory();
+    paths.push(
+      isDirectory
+        ? await listDirectory(child, `${prefix}${name}/`, [...ancestors, realPath])
+        : [prefix + name],
+    );
+  }
+  return paths.flat();
+}
+
 function openDirectory(directory: string): BoardSource {
   return {
     async readFile(path, maximumByteCount) {
@@ -37,14 +59,10 @@ function openDirectory(directory: string): BoardSource {
       requireSize(file, status.size, maximumByteCount);
       return readFile(file).catch(reportError);
     },
-    async listFiles() {
-      const entries = await readdir(directory, { recursive: true, withFileTypes: true });
-      return entries
-        .filter((entry) => !entry.isDirectory())
-        .map((entry) =>
-          relative(directory, join(entry.parentPath, entry.name)).replaceAll(sep, "/"),
-        );
-    },
+    listFiles: () =>
+      listDirectory(directory, "", []).catch((error: Error) => {
+        throw new VerificationError("file.unavailable", error.message);
+      }),
   };
 }
 

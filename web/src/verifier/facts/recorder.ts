@@ -87,14 +87,15 @@ export class FactsRecorder {
         });
       }
     }
-    if (this.suspendedTime !== undefined && schedule.suspendedTime === undefined) {
+    const suspendedTime = schedule.hasClosed ? undefined : schedule.suspendedTime;
+    if (this.suspendedTime !== undefined && suspendedTime === undefined) {
       this.suspensions.push({
         start_time_ms: this.suspendedTime,
         end_time_ms: clock.time,
         ended_by: type === "tick" ? "timeout" : type,
       });
     }
-    this.suspendedTime = schedule.suspendedTime;
+    this.suspendedTime = suspendedTime;
     if (schedule.hasOpened) this.openedTime ??= clock.time;
     if (schedule.hasClosed) this.closedTime ??= clock.time;
     if (this.state.outcome) this.outcomeLogSize = logIndex + 1;

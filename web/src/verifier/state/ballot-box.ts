@@ -87,7 +87,7 @@ export class BallotBox {
     requireCheck(
       parts.length === manifest.registrars.length,
       "invalid_signature",
-      `the reissue has ${parts.length} parts, expected ${manifest.registrars.length}`,
+      `reissue.signature: the reissue has ${parts.length} parts, expected ${manifest.registrars.length}`,
     );
     parts.forEach(({ key, proof, signature }, index) => {
       const message = concatBytes(
@@ -101,7 +101,7 @@ export class BallotBox {
       requireCheck(
         isSignedByRegistrar(manifest, index, signature, message),
         "invalid_signature",
-        `invalid signature of registrar ${index}`,
+        `reissue.signature: invalid signature of registrar ${index}`,
       );
       runAsCheck("invalid_proof", () =>
         requireEquation(

@@ -147,7 +147,7 @@ export class ElectionState {
     requireCheck(
       isValidSignature(this.election, { replicaIndex, signature }, message),
       "invalid_signature",
-      `replica ${replicaIndex} has not signed the rejoin nonce`,
+      `rejoin.signature: replica ${replicaIndex} has not signed the rejoin nonce`,
     );
   }
 

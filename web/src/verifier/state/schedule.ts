@@ -136,7 +136,7 @@ export class Schedule {
     requireCheck(
       isSignedByQuorum(election, signatures, message),
       "invalid_signature",
-      `no quorum has signed the ${label} entry`,
+      `reschedule.signature: no quorum has signed the ${label} entry`,
     );
   }
 }

@@ -181,7 +181,7 @@ export function readTrusteeEntry(
   requireCheck(
     isSignedBy(author.signingKey, signature, message),
     "invalid_signature",
-    `invalid signature of ${author.name}`,
+    `entry.signature: invalid signature of ${author.name}`,
   );
   requireCheck(
     signedFirstEntryHash === firstEntryHash,

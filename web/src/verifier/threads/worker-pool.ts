@@ -1,5 +1,6 @@
 import { once } from "node:events";
 import { type MessagePort, Worker } from "node:worker_threads";
+import { VerificationError } from "../../protocol/encoding";
 import {
   CURRENT_THREAD_RUNNER,
   type TaskInput,
@@ -28,10 +29,11 @@ export class WorkerPool implements TaskRunner {
   ): Promise<TaskResult<Name>> {
     const worker = await this.acquireWorker();
     worker.postMessage({ name, input });
-    const [result] = await once(worker, "message");
+    const [{ result, failure }] = await once(worker, "message");
     const waiter = this.waiters.shift();
     if (waiter) waiter(worker);
     else this.idleWorkers.push(worker);
+    if (failure) throw new VerificationError(failure.check, failure.detail);
     return result;
   }
 
@@ -55,7 +57,12 @@ export class WorkerPool implements TaskRunner {
 }
 
 export function serveTasks(port: MessagePort): void {
-  port.on("message", async ({ name, input }) =>
-    port.postMessage(await CURRENT_THREAD_RUNNER.runTask(name, input)),
-  );
+  port.on("message", async ({ name, input }) => {
+    try {
+      port.postMessage({ result: await CURRENT_THREAD_RUNNER.runTask(name, input) });
+    } catch (error) {
+      if (!(error instanceof VerificationError)) throw error;
+      port.postMessage({ failure: { check: error.check, detail: error.detail } });
+    }
+  });
 }

@@ -1,18 +1,19 @@
 /** Verifies the decryption of the sealed list, and recomputes the totals. */
 import { isDeepStrictEqual } from "node:util";
-import { concatBytes, hex, requireCheck } from "../../protocol/encoding";
+import { concatBytes, hex } from "../../protocol/encoding";
 import { decodeAnswers } from "../../protocol/answers";
 import { encodePoint, POINT_BYTE_COUNT } from "../../protocol/group";
 import type { Election } from "../../protocol/manifest";
 import { readBlob } from "../board/blobs";
 import type { Trustee } from "../election";
+import { EntryError, formatTrustees } from "../failure";
 import type { AuthoredProof } from "../proofs/decryption";
 import { evaluateCommitments } from "../proofs/key-generation";
 import type { Decryption } from "../state/decryption";
 import type { ElectionState } from "../state/election-state";
 import type { Totals } from "../state/trustee-entry";
 import { mapConcurrently } from "../threads/pipeline";
-import type { TranscriptContext } from "./context";
+import { createMisconductList, type TranscriptContext } from "./context";
 import { readCurrentList } from "./mixing";
 
 interface CountingContext extends TranscriptContext {
@@ -65,8 +66,8 @@ async function evaluateAccusations(context: CountingContext): Promise<void> {
   }
 }
 
-/** Returns the proven plaintexts of all shards. */
-async function verifyPlaintexts(context: CountingContext): Promise<Uint8Array> {
+/** Returns the proven plaintexts by shard index. */
+async function verifyPlaintexts(context: CountingContext): Promise<Map<number, Uint8Array>> {
   const { source, runner, decryption, reportMisconduct } = context;
   const { mixer, replica } = context.state.election.committees;
   const results = mapConcurrently(decryption.claims, runner.threadCount, async (claim) => {
@@ -92,14 +93,7 @@ async function verifyPlaintexts(context: CountingContext): Promise<Uint8Array> {
     }
     context.reportProgress("plaintexts", ++doneCount, decryption.claims.length);
   }
-  for (let shardIndex = 0; shardIndex < decryption.shardCount; shardIndex++) {
-    requireCheck(
-      provenShards.has(shardIndex),
-      "result.plaintexts",
-      `shard ${shardIndex} has no proven plaintexts`,
-    );
-  }
-  return concatBytes(...provenShards.values());
+  return provenShards;
 }
 
 function countAnswers(election: Election, plaintexts: Uint8Array): Totals {
@@ -121,31 +115,66 @@ function countAnswers(election: Election, plaintexts: Uint8Array): Totals {
   };
 }
 
+function listTotals({ manifest }: Election, totals: Totals): Map<string, number> {
+  const counts = new Map([["invalid", totals.invalidCount]]);
+  for (const [questionIndex, { id, choices }] of manifest.questions.entries()) {
+    const { choiceTotals, blankTotal } = totals.questions[questionIndex]!;
+    for (const [index, choice] of choices.entries()) {
+      counts.set(`for ${choice.id} in question ${id}`, choiceTotals[index]!);
+    }
+    counts.set(`blank in question ${id}`, blankTotal);
+  }
+  return counts;
+}
+
+function describeDifferences(election: Election, posted: Totals, proven: Totals): string {
+  const postedCounts = listTotals(election, posted);
+  const differences = [...listTotals(election, proven)]
+    .filter(([name, count]) => count !== postedCounts.get(name))
+    .map(([name, count]) => `${count} ${name}, not ${postedCounts.get(name)}`);
+  return `the plaintexts give ${differences.join("; ")}`;
+}
+
 export async function verifyCounting(
   transcript: TranscriptContext,
   decryption: Decryption,
 ): Promise<Totals> {
+  const { election } = transcript.state;
+  const { certifiedTotals, results, shardCount } = decryption;
+  const { misconduct, reportMisconduct } = createMisconductList();
   const context = {
     ...transcript,
+    reportMisconduct,
     decryption,
     sealedList: await readCurrentList(transcript, Infinity),
     verificationKeys: computeVerificationKeys(transcript.state),
   };
+  const createFailure = (check: string, reason: string) => {
+    const certifying = results.filter(({ totals }) => isDeepStrictEqual(totals, certifiedTotals));
+    const signers = formatTrustees(certifying.map(({ author }) => author));
+    const last = certifying.at(-1)!;
+    const detail = `${signers} certified a result at log entry ${last.logIndex}, but ${reason}`;
+    return new EntryError(check, detail, { ...last, author: last.author.name }, misconduct);
+  };
   await evaluateAccusations(context);
-  const totals = countAnswers(context.state.election, await verifyPlaintexts(context));
-  const describeMismatch = (stated?: Totals) =>
-    `the result states ${JSON.stringify(stated)}, the plaintexts give ${JSON.stringify(totals)}`;
-  const { certifiedTotals, results } = decryption;
-  requireCheck(
-    isDeepStrictEqual(certifiedTotals, totals),
-    "result.tally",
-    describeMismatch(certifiedTotals),
-  );
+  const shards = await verifyPlaintexts(context);
+  const unprovenIndexes = [...Array(shardCount).keys()].filter((index) => !shards.has(index));
+  if (unprovenIndexes.length > 0) {
+    throw createFailure(
+      "result.plaintexts",
+      `the shards [${unprovenIndexes.join(", ")}] have no proven plaintexts`,
+    );
+  }
+  const totals = countAnswers(election, concatBytes(...shards.values()));
   for (const result of results.filter((entry) => !isDeepStrictEqual(entry.totals, totals))) {
-    context.reportMisconduct(result, {
+    reportMisconduct(result, {
       check: "result.tally",
-      detail: describeMismatch(result.totals),
+      detail: describeDifferences(election, result.totals, totals),
     });
   }
+  if (!isDeepStrictEqual(certifiedTotals, totals)) {
+    throw createFailure("result.tally", describeDifferences(election, certifiedTotals!, totals));
+  }
+  for (const item of misconduct) transcript.reportMisconduct(item, item);
   return totals;
 }

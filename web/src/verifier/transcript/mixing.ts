@@ -1,10 +1,10 @@
 /** Verifies every commitment and shuffle, and compares the results with the replicas' verdicts. */
 import { readBlob } from "../board/blobs";
-import { EntryError, type Failure } from "../failure";
+import { EntryError, type Failure, formatTrustees } from "../failure";
 import type { Review } from "../state/review";
 import type { TrusteeEntry } from "../state/trustee-entry";
 import { mapConcurrently } from "../threads/pipeline";
-import type { TranscriptContext } from "./context";
+import { createMisconduct, type TranscriptContext } from "./context";
 
 /** Returns the list that was current before `logIndex`: the last accepted output, or the input. */
 export async function readCurrentList(
@@ -55,20 +55,24 @@ function compareVerdicts(
   const finding = failure ? `fails ${failure.check}: ${failure.detail}` : "is valid";
   const subject = `the ${entry.type} of ${entry.author.name} at log entry ${entry.logIndex}, which ${finding}`;
   const falseDecision = failure ? "accepted" : "rejected";
-  if (decision === falseDecision) {
-    throw new EntryError(
-      "verdict.disagreement",
-      `the board ${decision} ${subject}`,
-      entry.logIndex,
-    );
-  }
-  if (failure) reportMisconduct(entry, failure);
-  for (const verdict of verdicts.filter(({ failedCheck }) => !failedCheck !== !failure)) {
-    reportMisconduct(verdict, {
+  const falseVerdicts = verdicts.filter(({ failedCheck }) => !failedCheck !== !failure);
+  const misconduct = falseVerdicts.map((verdict) =>
+    createMisconduct(verdict, {
       check: "verdict.false",
       detail: `${verdict.author.name} ${falseDecision} ${subject}`,
-    });
+    }),
+  );
+  if (failure) misconduct.push(createMisconduct(entry, failure));
+  if (decision === falseDecision) {
+    const signers = formatTrustees(falseVerdicts.map(({ author }) => author));
+    throw new EntryError(
+      "verdict.disagreement",
+      `the board ${decision} ${subject}; the verdicts of ${signers} are false`,
+      { ...entry, author: entry.author.name },
+      misconduct,
+    );
   }
+  for (const item of misconduct) reportMisconduct(item, item);
 }
 
 /** Returns the number of proofs. */

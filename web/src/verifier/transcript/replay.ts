@@ -1,16 +1,51 @@
-import { hex, requireCheck } from "../../protocol/encoding";
+import { ByteReader, hex, requireCheck } from "../../protocol/encoding";
 import type { TiledLog } from "../board/tiled-log";
+import { getEntryAuthor, getEntryTypeName } from "../entry-header";
 import type { FactsRecorder } from "../facts/recorder";
-import { EntryError, type Failure, findFailure } from "../failure";
+import { EntryError, type Failure, findFailure, formatTrustees } from "../failure";
 import { MAXIMUM_LOGGED_BALLOT_COUNT } from "../limits";
+import type { ElectionState } from "../state/election-state";
+import type { EntryLocation } from "../state/trustee-entry";
 import { mapConcurrently } from "../threads/pipeline";
 import type { TranscriptContext } from "./context";
 
 const BALLOT_BATCH_SIZE = 1024;
 
-function createEntryError(logIndex: number, { check, detail }: Failure): EntryError {
+function createEntryError(entry: EntryError["entry"], { check, detail }: Failure): EntryError {
   const code = check === "encoding" ? "malformed" : check;
-  return new EntryError(`entry.${code}`, `log entry ${logIndex} is invalid: ${detail}`, logIndex);
+  const subject = `log entry ${entry.logIndex} is invalid (type ${entry.type}, author ${entry.author})`;
+  return new EntryError(`entry.${code}`, `${subject}: ${detail}`, entry);
+}
+
+function applyEntry(
+  state: ElectionState,
+  entry: Uint8Array,
+  location: EntryLocation,
+): EntryError | undefined {
+  const type = getEntryTypeName(entry);
+  const failure = findFailure(() => {
+    requireCheck(
+      type !== "unknown",
+      "encoding",
+      `unknown entry type 0x${hex.encode(entry.subarray(0, 1))}`,
+    );
+    state.applyEntry(entry, location);
+  });
+  if (
+    failure?.check === "premature" &&
+    state.schedule.hasClosed &&
+    !state.outcome &&
+    !state.cascade.isSealed
+  ) {
+    const mixers = state.election.committees.mixer.members.filter(
+      (mixer) => state.cascade.shuffles.get(mixer)?.decision !== "accepted",
+    );
+    failure.detail += `; no shuffle of ${formatTrustees(mixers)} is accepted`;
+  }
+  return (
+    failure &&
+    createEntryError({ logIndex: location.logIndex, type, author: getEntryAuthor(entry) }, failure)
+  );
 }
 
 /** Applies the log to the state, or fails at its first invalid entry. Returns the ballot count. */
@@ -25,10 +60,7 @@ export async function replayLog(
   async function* readBallotBatches() {
     const { unverifiedBallots } = state;
     for await (const { logIndex, entry, hash } of log.readEntries()) {
-      const failure = findFailure(() =>
-        state.applyEntry(entry, { logIndex, entryHash: hex.encode(hash) }),
-      );
-      stateError = failure && createEntryError(logIndex, failure);
+      stateError = applyEntry(state, entry, { logIndex, entryHash: hex.encode(hash) });
       if (stateError) break;
       facts.recordEntry(entry, logIndex);
       reportProgress("log", logIndex + 1, log.size);
@@ -46,7 +78,11 @@ export async function replayLog(
   );
   let ballotCount = 0;
   for await (const [ballots, failure] of results) {
-    if (failure) throw createEntryError(failure.logIndex, failure);
+    if (failure) {
+      const { ballot, logIndex } = ballots.find((logged) => logged.logIndex === failure.logIndex)!;
+      const author = `roll index ${new ByteReader(ballot).readUint(4)}`;
+      throw createEntryError({ logIndex, type: "ballot", author }, failure);
+    }
     ballotCount += ballots.length;
     requireCheck(
       ballotCount <= MAXIMUM_LOGGED_BALLOT_COUNT,

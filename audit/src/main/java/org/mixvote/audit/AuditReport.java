@@ -2,14 +2,22 @@ package org.mixvote.audit;
 
 import java.util.List;
 import java.util.Optional;
+import org.mixvote.election.verification.Misconduct;
+import org.mixvote.tlog.checkpoint.CertifiedCheckpoint;
 
 /**
  * The outcome of an audit.
  *
  * @param checks the checks that ran, in order; the audit stops at the first failure
  * @param election present only if every check passed
+ * @param checkpoint the checkpoint that was audited, if the audit got that far
+ * @param misconduct after a failure, only the entries that explain it
  */
-public record AuditReport(List<AuditCheck> checks, Optional<AuditedElection> election) {
+public record AuditReport(
+    List<AuditCheck> checks,
+    Optional<AuditedElection> election,
+    Optional<CertifiedCheckpoint> checkpoint,
+    List<Misconduct> misconduct) {
   public boolean isVerified() {
     return election.isPresent();
   }

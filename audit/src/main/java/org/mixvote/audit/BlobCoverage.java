@@ -53,8 +53,8 @@ final class BlobCoverage implements BlobReader {
     };
   }
 
-  /** Reads, and so checks, what no proof needed. Returns the number of distinct blobs. */
-  int readRemainingChunks() throws IOException {
+  /** Reads, and so checks, what no proof needed. */
+  void readRemainingChunks() throws IOException {
     for (BlobReference reference : readChunks.keySet()) {
       int[] chunkIndexes = listUnreadChunks(reference);
       if (chunkIndexes.length > 0 || reference.getChunkCount() == 0) {
@@ -64,7 +64,6 @@ final class BlobCoverage implements BlobReader {
         }
       }
     }
-    return readChunks.size();
   }
 
   private synchronized int[] listUnreadChunks(BlobReference reference) {

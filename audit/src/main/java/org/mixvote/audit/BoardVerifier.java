@@ -26,6 +26,8 @@ import org.mixvote.election.state.ElectionSnapshot;
 import org.mixvote.election.state.cascade.Cascade;
 import org.mixvote.election.state.cascade.Review;
 import org.mixvote.election.state.cascade.ReviewStatus;
+import org.mixvote.election.verification.FaultyEntryException;
+import org.mixvote.election.verification.Misconduct;
 import org.mixvote.election.verification.TranscriptReport;
 
 /** Recomputes an election from its board, trusting nothing but the election id. */
@@ -56,14 +58,24 @@ public final class BoardVerifier {
     BoardVerifier audit = new BoardVerifier(source, stateFile, host);
     try {
       AuditedElection election = audit.runChecks(electionId);
-      return new AuditReport(List.copyOf(audit.checks.values()), Optional.of(election));
+      return audit.buildReport(Optional.of(election), election.transcript().misconduct());
     } catch (InterruptedIOException interruption) {
       throw interruption;
     } catch (IOException | MalformedDataException | VerificationException failure) {
       String name = audit.currentCheckName;
       audit.checks.putLast(name, AuditCheck.ofFailure(name, failure));
-      return new AuditReport(List.copyOf(audit.checks.values()), Optional.empty());
+      return audit.buildReport(
+          Optional.empty(),
+          failure instanceof FaultyEntryException faulty ? faulty.getMisconduct() : List.of());
     }
+  }
+
+  private AuditReport buildReport(Optional<AuditedElection> election, List<Misconduct> misconduct) {
+    return new AuditReport(
+        List.copyOf(checks.values()),
+        election,
+        Optional.ofNullable(longestLog).map(TiledLog::getCheckpoint),
+        misconduct);
   }
 
   private AuditedElection runChecks(Hash electionId) throws IOException {

@@ -11,14 +11,19 @@ import java.util.stream.Stream;
 import org.mixvote.audit.facts.FactsRecorder;
 import org.mixvote.audit.source.TiledLog;
 import org.mixvote.common.Hash;
+import org.mixvote.election.entry.EntryHeader;
 import org.mixvote.election.entry.TrusteeMessage;
 import org.mixvote.election.manifest.Manifest;
 import org.mixvote.election.manifest.Roll;
+import org.mixvote.election.participant.TrusteeId;
 import org.mixvote.election.state.ElectionSnapshot;
 import org.mixvote.election.state.ElectionState;
+import org.mixvote.election.state.InvalidLogException;
+import org.mixvote.election.state.Phase;
 import org.mixvote.election.state.cascade.Review;
 import org.mixvote.election.verification.BatchChecker;
 import org.mixvote.election.verification.CascadeVerifier;
+import org.mixvote.election.verification.FaultyEntryException;
 import org.mixvote.election.verification.TranscriptReport;
 import org.mixvote.election.verification.TranscriptVerifier;
 import org.mixvote.tlog.LogIdentity;
@@ -80,7 +85,17 @@ final class PrefixVerifier {
   /** Applies the entries of {@code log} that follow the applied ones. */
   ElectionSnapshot verifyEntries(TiledLog log) throws IOException {
     state.requirePrefixOf(log, identity);
-    log.scanEntries(getSnapshot().logSize(), entries -> applyEntries(log, entries));
+    log.scanEntries(
+        getSnapshot().logSize(),
+        entries -> {
+          long firstIndex = getSnapshot().logSize();
+          try {
+            applyEntries(log, entries);
+          } catch (InvalidLogException failure) {
+            throw describeInvalidEntry(
+                failure, entries.get((int) (failure.getLogIndex() - firstIndex)));
+          }
+        });
     return getSnapshot();
   }
 
@@ -110,7 +125,8 @@ final class PrefixVerifier {
     if (includesResumed) {
       blobs.addBlobs(getSnapshot().blobs());
     }
-    return blobs.readRemainingChunks();
+    blobs.readRemainingChunks();
+    return getSnapshot().blobs().size();
   }
 
   private void applyEntries(TiledLog log, List<byte[]> entries) throws IOException {
@@ -125,6 +141,27 @@ final class PrefixVerifier {
       saveState(next);
     }
     progressListener.accept(getSnapshot().logSize(), log.getCheckpoint().getSize());
+  }
+
+  private FaultyEntryException describeInvalidEntry(InvalidLogException failure, byte[] entry) {
+    EntryHeader header = EntryHeader.fromEntry(failure.getLogIndex(), entry);
+    String message =
+        "log entry %s is invalid (type %s, author %s): %s"
+            .formatted(header.logIndex(), header.type(), header.author(), failure.getReason());
+    ElectionSnapshot snapshot = getSnapshot();
+    if (failure.getCheckName().equals("entry.premature") && snapshot.getPhase() == Phase.MIXING) {
+      List<TrusteeId> authors =
+          snapshot.cascade().orElseThrow().getAcceptedShuffles().stream()
+              .map(Review::getAuthor)
+              .toList();
+      message +=
+          "; no shuffle of %s is accepted"
+              .formatted(
+                  snapshot.manifest().getTrustees().stream()
+                      .filter(trustee -> trustee.isMixer() && !authors.contains(trustee))
+                      .toList());
+    }
+    return new FaultyEntryException(failure.getCheckName(), message, header, List.of());
   }
 
   private Set<BlobReference> listResumedBlobs(ElectionSnapshot snapshot) {

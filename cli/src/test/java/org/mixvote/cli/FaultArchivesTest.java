@@ -6,6 +6,7 @@ import com.fasterxml.jackson.databind.JsonNode;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -33,8 +34,26 @@ class FaultArchivesTest {
     for (String key : List.of("verified", "tally", "accepted_shuffles")) {
       assertThat(actual.required(key)).as(key).isEqualTo(expected.required(key));
     }
+    assertThat(actual.required("election_id").asText()).isEqualTo(electionId.toHex());
+    assertThat(actual.required("time").asText()).startsWith("2026-01-01");
+    assertThat(actual.requiredAt("/checkpoint/root").asText()).hasSize(64);
+    assertThat(actual.requiredAt("/facts/rehearsal").asBoolean()).isTrue();
     // Release 0.1.0 did not name the dealer that the ceremony removed.
     assertThat(actual.required("cheating_mixer_indexes"))
         .hasToString(name.equals("cheating") ? "[0,3,4]" : "[]");
+  }
+
+  @Test
+  void failedAuditReportsItsTimeElectionSourceAndRule(@TempDir Path directory) throws Exception {
+    ReleaseFixture fixture = ReleaseFixture.extractRelease("0.1.0-faults", directory);
+    String otherId = "ab".repeat(32);
+    assertThat(fixture.runCommand("audit ./stalling --election-id " + otherId).output())
+        .containsSubsequence(
+            "Report of mixvote audit",
+            "2026-01-01",
+            otherId,
+            "stalling",
+            "Broken rule: manifest.election_id",
+            "NOT verified");
   }
 }

@@ -1,6 +1,7 @@
 package org.mixvote.common;
 
 import java.io.IOException;
+import java.nio.file.DirectoryStream;
 import java.nio.file.FileVisitOption;
 import java.nio.file.FileVisitResult;
 import java.nio.file.Files;
@@ -10,6 +11,7 @@ import java.nio.file.Path;
 import java.nio.file.SimpleFileVisitor;
 import java.nio.file.StandardCopyOption;
 import java.nio.file.attribute.BasicFileAttributes;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 import java.util.SortedMap;
@@ -30,6 +32,20 @@ public final class Directories {
     try (Stream<Path> children = Files.list(path)) {
       return children.allMatch(child -> child.endsWith(RECOVERY_DIRECTORY_NAME));
     }
+  }
+
+  /** Lists everything below {@code directory}, through symbolic links, except its lost+found. */
+  public static List<Path> walkContent(Path directory) throws IOException {
+    List<Path> paths = new ArrayList<>();
+    try (DirectoryStream<Path> children =
+        Files.newDirectoryStream(directory, child -> !child.endsWith(RECOVERY_DIRECTORY_NAME))) {
+      for (Path child : children) {
+        try (Stream<Path> descendants = Files.walk(child, FileVisitOption.FOLLOW_LINKS)) {
+          descendants.forEach(paths::add);
+        }
+      }
+    }
+    return paths;
   }
 
   /** Deletes {@code directory} with its content, if it exists. Symbolic links are not followed. */

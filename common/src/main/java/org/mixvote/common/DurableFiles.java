@@ -10,7 +10,7 @@ import java.io.IOException;
 import java.io.OutputStream;
 import java.nio.channels.Channels;
 import java.nio.channels.FileChannel;
-import java.nio.file.FileVisitOption;
+import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.FileAttribute;
@@ -18,7 +18,7 @@ import java.nio.file.attribute.PosixFilePermissions;
 import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.ThreadLocalRandom;
-import java.util.stream.Stream;
+import java.util.regex.Pattern;
 
 /** File operations that are atomic, and that survive a power loss once they return. */
 public final class DurableFiles {
@@ -79,6 +79,21 @@ public final class DurableFiles {
     syncDirectory(getParent(file));
   }
 
+  /** Deletes what interrupted writes of {@code file} have left beside it. */
+  public static void deleteTemporaryFiles(Path file) throws IOException {
+    String pattern =
+        Pattern.quote(file.getFileName() + ".")
+            + "[0-9a-f]{1,16}"
+            + Pattern.quote(TEMPORARY_SUFFIX);
+    try (DirectoryStream<Path> files =
+        Files.newDirectoryStream(
+            getParent(file), path -> String.valueOf(path.getFileName()).matches(pattern))) {
+      for (Path temporaryFile : files) {
+        Files.delete(temporaryFile);
+      }
+    }
+  }
+
   /** Creates {@code directory} and any missing ancestors. */
   public static void createDirectories(Path directory) throws IOException {
     if (!Files.isDirectory(directory)) {
@@ -103,11 +118,10 @@ public final class DurableFiles {
 
   /** Makes {@code directory} and every file and directory below it durable. */
   public static void syncTree(Path directory) throws IOException {
-    try (Stream<Path> paths = Files.walk(directory, FileVisitOption.FOLLOW_LINKS)) {
-      for (Path path : paths.toList()) {
-        syncPath(path);
-      }
+    for (Path path : Directories.walkContent(directory)) {
+      syncPath(path);
     }
+    syncPath(directory);
   }
 
   /**

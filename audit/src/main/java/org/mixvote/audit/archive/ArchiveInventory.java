@@ -1,18 +1,17 @@
 package org.mixvote.audit.archive;
 
 import java.io.IOException;
-import java.nio.file.FileVisitOption;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collection;
-import java.util.Iterator;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
-import java.util.stream.Stream;
+import org.mixvote.audit.source.ResourceException;
 import org.mixvote.audit.source.TiledLog;
+import org.mixvote.common.Directories;
 import org.mixvote.tlog.BoardPaths;
 import org.mixvote.tlog.blob.BlobReference;
 import org.mixvote.tlog.tile.Tile;
@@ -35,21 +34,20 @@ public final class ArchiveInventory {
     listPaths(log.getCheckpoint().getSize(), blobs)
         .forEach(path -> remainingFiles.add(directory.resolve(path)));
     int fileCount = remainingFiles.size();
-    try (Stream<Path> paths = Files.walk(directory, FileVisitOption.FOLLOW_LINKS)) {
-      for (Iterator<Path> iterator = paths.iterator(); iterator.hasNext(); ) {
-        Path path = iterator.next();
-        if (!Files.isDirectory(path) && !remainingFiles.remove(path)) {
-          verifyEarlierTile(directory, path, log);
-          fileCount++;
-        }
+    for (Path path : Directories.walkContent(directory)) {
+      if (!Files.isDirectory(path) && !remainingFiles.remove(path)) {
+        verifyEarlierTile(directory, path, log);
+        fileCount++;
       }
     }
     if (!remainingFiles.isEmpty()) {
-      throw new IOException(remainingFiles.iterator().next() + ": the file is missing");
+      throw new ResourceException(
+          "file.missing", remainingFiles.iterator().next() + ": the file is missing");
     }
     Path checkpointFile = directory.resolve(BoardPaths.CHECKPOINT);
     if (!hasContent(checkpointFile, canonicalNote)) {
-      throw new IOException(
+      throw new ResourceException(
+          "checkpoint.encoding",
           checkpointFile
               + ": the file is not the canonical note, with only replicas' signatures in ascending order");
     }
@@ -67,9 +65,13 @@ public final class ArchiveInventory {
     PartialTileFile tileFile =
         PartialTileFile.fromFile(directory, file)
             .filter(candidate -> candidate.tile().isWithin(log.getCheckpoint().getSize()))
-            .orElseThrow(() -> new IOException(file + ": the file does not belong to the board"));
+            .orElseThrow(
+                () ->
+                    new ResourceException(
+                        "file.unexpected", file + ": the file does not belong to the board"));
     if (!hasContent(file, tileFile.computeContent(log))) {
-      throw new IOException(file + ": the partial tile is not a prefix of the certified tile");
+      throw new ResourceException(
+          "log.tile", file + ": the partial tile is not a prefix of the certified tile");
     }
   }
 

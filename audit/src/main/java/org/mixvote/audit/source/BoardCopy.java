@@ -3,6 +3,7 @@ package org.mixvote.audit.source;
 import java.io.IOException;
 import org.mixvote.common.MalformedDataException;
 import org.mixvote.common.VerificationException;
+import org.mixvote.tlog.BoardPaths;
 import org.mixvote.tlog.checkpoint.ForkException;
 
 /** One untrusted copy of a board's resources: a directory, a mirror or a replica. Thread-safe. */
@@ -37,7 +38,23 @@ public interface BoardCopy {
     } catch (ForkException exception) {
       throw exception;
     } catch (IOException | MalformedDataException | VerificationException exception) {
-      throw new IOException(getLocation(path) + ": " + exception.getMessage(), exception);
+      String ruleName =
+          exception instanceof VerificationException failure
+              ? failure.getCheckName()
+              : getContentRule(path);
+      throw new ResourceException(
+          ruleName, getLocation(path) + ": " + exception.getMessage(), exception);
     }
+  }
+
+  private static String getContentRule(String path) {
+    if (path.startsWith("blob/")) {
+      return path.endsWith("/descriptor") ? "blob.descriptor" : "blob.chunk";
+    }
+    return switch (path) {
+      case BoardPaths.MANIFEST -> "manifest.content";
+      case BoardPaths.CHECKPOINT -> "checkpoint.encoding";
+      default -> path.startsWith("tile/entries/") ? "log.bundle" : "log.tile";
+    };
   }
 }

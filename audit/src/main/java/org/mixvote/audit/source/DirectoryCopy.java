@@ -15,11 +15,14 @@ public record DirectoryCopy(Path directory) implements BoardCopy {
   public byte[] readBytes(String path, int maximumByteCount) throws IOException {
     Path file = directory.resolve(path);
     if (!Files.isRegularFile(file) || !Files.isReadable(file)) {
-      throw new IOException(file + ": the file is missing or unreadable");
+      throw new ResourceException(
+          Files.isRegularFile(file) ? "file.unavailable" : "file.missing",
+          file + ": the file is missing or unreadable");
     }
     long byteCount = Files.size(file);
     if (byteCount > maximumByteCount) {
-      throw new IOException(
+      throw new ResourceException(
+          "file.size",
           "%s: the file has %s bytes, expected at most %s"
               .formatted(file, byteCount, maximumByteCount));
     }

@@ -37,7 +37,8 @@ final class PartialTiles {
           findSuspectTiles(copy, tiles).stream()
               .map(tile -> copy.getLocation(tile.getHashPath()))
               .toList();
-      throw new IOException(
+      throw new ResourceException(
+          "log.root",
           String.join(" or ", locations) + ": the tile does not match the checkpoint's root");
     }
     return tiles;

@@ -6,13 +6,10 @@ import java.time.Duration;
 import java.util.Optional;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
-import org.mixvote.audit.AuditCheck;
-import org.mixvote.audit.facts.ElectionFacts;
-import org.mixvote.audit.facts.FactsText;
+import org.mixvote.cli.CommandClock;
 import org.mixvote.cli.ElectionIdOption;
 import org.mixvote.cli.ExitStatus;
 import org.mixvote.cli.OutputOptions;
-import org.mixvote.cli.TallyText;
 import org.mixvote.cli.UsageException;
 import org.mixvote.client.audit.Audit;
 import org.mixvote.client.audit.AuditListener;
@@ -44,6 +41,7 @@ public final class AuditCommand implements Callable<Integer> {
   @Nullable Path stateFile;
 
   @Mixin OutputOptions output;
+  @Mixin CommandClock time;
 
   @Override
   public Integer call() throws IOException {
@@ -59,7 +57,10 @@ public final class AuditCommand implements Callable<Integer> {
         AuditSummary.from(
             board.callWithSource(
                 source -> Audit.auditBoard(source, pinned.getElectionId(), options, listener)));
-    output.printResult(summary, formatSummary(summary));
+    AuditDocument document =
+        AuditDocument.create(
+            time.getClock().instant(), board.listLocations(), pinned.getElectionId(), summary);
+    output.printResult(document, document.formatText());
     if (!summary.verified()) {
       output.printProgress("error: " + summary.failure());
     }
@@ -89,27 +90,5 @@ public final class AuditCommand implements Callable<Integer> {
             });
       }
     }
-  }
-
-  private static String formatSummary(AuditSummary summary) {
-    StringBuilder text = new StringBuilder();
-    for (AuditCheck check : summary.checks()) {
-      text.append(
-          "%-6s %s: %s\n"
-              .formatted(check.passed() ? "ok" : "FAILED", check.name(), check.detail()));
-    }
-    ElectionFacts facts = summary.facts();
-    if (facts == null) {
-      return text + "\nThe election is NOT verified.";
-    }
-    text.append("\n").append(String.join("\n", FactsText.formatFacts(facts))).append("\n");
-    summary.misconduct().forEach(finding -> text.append("Misconduct by %s\n".formatted(finding)));
-    return "%s\nThe election is verified: %s, %s ballots counted (%s invalid).\n\n%s"
-        .formatted(
-            text,
-            summary.outcome(),
-            summary.countedBallotCount(),
-            summary.invalidBallotCount(),
-            TallyText.formatTally(summary.tally()));
   }
 }

@@ -49,6 +49,10 @@ public final class BoardLocations {
   }
 
   public <T> T callWithSource(SourceAction<T> action) throws IOException {
+    return callWithSource(listLocations(), action);
+  }
+
+  List<String> listLocations() throws IOException {
     List<String> allLocations = new ArrayList<>(locations);
     if (addressesFile != null) {
       AddressBook.read(addressesFile)
@@ -58,7 +62,7 @@ public final class BoardLocations {
     if (allLocations.isEmpty()) {
       throw new UsageException("either BOARD or --addresses is required");
     }
-    return callWithSource(allLocations, action);
+    return allLocations;
   }
 
   /** Calls {@code action} with the directories and URLs in {@code locations}. */

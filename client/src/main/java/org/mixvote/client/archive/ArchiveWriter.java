@@ -16,6 +16,7 @@ import org.mixvote.audit.archive.ArchiveInventory;
 import org.mixvote.audit.archive.PartialTileFile;
 import org.mixvote.audit.source.TiledLog;
 import org.mixvote.client.board.BoardSource;
+import org.mixvote.common.Directories;
 import org.mixvote.common.DurableFiles;
 import org.mixvote.common.Hash;
 import org.mixvote.common.MalformedDataException;
@@ -78,17 +79,16 @@ public final class ArchiveWriter {
   private void claimDirectory(Manifest manifest) throws IOException {
     DurableFiles.createDirectories(directory);
     Path file = directory.resolve(BoardPaths.MANIFEST);
+    DurableFiles.deleteTemporaryFiles(file);
     if (hasContent(file, manifest.toBytes())) {
-      return;
+      DurableFiles.deleteTemporaryFiles(directory.resolve(BoardPaths.CHECKPOINT));
+    } else if (Directories.isEmptyDirectory(directory)) {
+      DurableFiles.writeFile(file, manifest.toBytes());
+    } else {
+      throw new IOException(
+          "the archive directory %s is not empty and lacks the manifest of %s"
+              .formatted(directory, manifest));
     }
-    try (Stream<Path> files = Files.list(directory)) {
-      if (files.findAny().isPresent()) {
-        throw new IOException(
-            "the archive directory %s is not empty and lacks the manifest of %s"
-                .formatted(directory, manifest));
-      }
-    }
-    DurableFiles.writeFile(file, manifest.toBytes());
   }
 
   private CertifiedCheckpoint writeBoard(Manifest manifest) throws IOException {

@@ -27,45 +27,45 @@ public record AuditSummary(
     List<Integer> cheatingMixerIndexes,
     List<String> misconduct,
     @Nullable ElectionFacts facts,
+    @Nullable LogRoot checkpoint,
     List<AuditCheck> checks) {
+  /** The size of a log and its Merkle root in hexadecimal. */
+  public record LogRoot(long size, String root) {}
 
   public static AuditSummary from(AuditReport report) {
-    if (report.election().isEmpty()) {
-      return new AuditSummary(
-          false,
-          report.getFailure().orElseThrow(),
-          "unverified",
-          0,
-          0,
-          Map.of(),
-          List.of(),
-          List.of(),
-          List.of(),
-          null,
-          report.checks());
-    }
-    AuditedElection election = report.election().get();
-    Optional<Tally> tally = election.transcript().tally();
-    List<Misconduct> misconduct = election.transcript().misconduct();
+    Optional<AuditedElection> election = report.election();
+    Optional<Tally> tally = election.flatMap(audited -> audited.transcript().tally());
     return new AuditSummary(
         report.isVerified(),
-        null,
-        (tally.isPresent() ? Outcome.CERTIFIED : Outcome.TOO_FEW_BALLOTS).toString(),
+        report.getFailure().orElse(null),
+        election
+            .flatMap(audited -> audited.outcomeSnapshot().getOutcome())
+            .map(Outcome::toString)
+            .orElse("unverified"),
         tally.map(Tally::countedBallotCount).orElse(0L),
         tally.map(Tally::invalidBallotCount).orElse(0L),
-        tally.map(totals -> totals.toNamedTallies(election.manifest())).orElse(Map.of()),
-        election.transcript().acceptedShuffles().stream()
-            .map(trustee -> new Node(trustee.role().toString(), trustee.index()))
+        tally
+            .map(totals -> totals.toNamedTallies(election.orElseThrow().manifest()))
+            .orElse(Map.of()),
+        election.stream()
+            .flatMap(audited -> audited.transcript().acceptedShuffles().stream())
+            .map(Node::of)
             .toList(),
-        misconduct.stream()
+        report.misconduct().stream()
             .map(Misconduct::trustee)
             .filter(TrusteeId::isMixer)
             .map(TrusteeId::index)
             .distinct()
             .sorted()
             .toList(),
-        misconduct.stream().map(finding -> finding.trustee() + ": " + finding.message()).toList(),
-        election.facts(),
+        report.misconduct().stream()
+            .map(finding -> finding.trustee() + ": " + finding.message())
+            .toList(),
+        election.map(AuditedElection::facts).orElse(null),
+        report
+            .checkpoint()
+            .map(signed -> new LogRoot(signed.getSize(), signed.getRoot().toHex()))
+            .orElse(null),
         report.checks());
   }
 }

@@ -7,6 +7,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.mixvote.audit.source.BoardCopy;
+import org.mixvote.audit.source.ResourceException;
 import org.mixvote.transport.Futures;
 import org.mixvote.transport.http.HttpEndpoint;
 import org.mixvote.transport.http.HttpStatusException;
@@ -56,7 +57,8 @@ record HttpCopy(HttpEndpoint endpoint) implements BoardCopy {
     try {
       return Futures.await(response).getBody();
     } catch (HttpStatusException exception) {
-      throw new IOException(
+      throw new ResourceException(
+          exception.getStatusCode() == 404 ? "file.missing" : "file.unavailable",
           "%s: status %s (%s): %s"
               .formatted(
                   getLocation(path),

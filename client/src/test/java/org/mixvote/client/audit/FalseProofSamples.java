@@ -19,6 +19,7 @@ import org.mixvote.crypto.records.RecordSource;
 import org.mixvote.crypto.shuffle.CommitmentProof;
 import org.mixvote.crypto.shuffle.ShuffleProof;
 import org.mixvote.election.entry.CommitmentMessage;
+import org.mixvote.election.entry.ReadyMessage;
 import org.mixvote.election.entry.ShuffleMessage;
 import org.mixvote.election.result.Tally;
 import org.mixvote.election.verification.BlobRecords;
@@ -39,15 +40,28 @@ final class FalseProofSamples {
         new ArrayList<>(
             List.of(
                 Sample.of("unfinished", SampleElection::finishDecryption, "audit.unfinished"),
-                Sample.of("wrong-result", run -> run.finishElection(FALSE_TALLY), "result.tally"),
+                Sample.of(
+                    "wrong-result",
+                    run -> run.finishElection(FALSE_TALLY),
+                    "result.tally: [replica 0, replica 1, replica 2] certified",
+                    "give 5 for yes in question bridge, not 2; 2 for no in question bridge, not 5"),
                 Sample.of(
                     "false-plaintexts",
                     FalseProofSamples::certifySwappedPlaintexts,
-                    "result.plaintexts"),
+                    "result.plaintexts",
+                    "the shards [0, 1, 2, 3]",
+                    "replica 3, check=plaintexts.aggregate"),
                 Sample.of(
                     "false-aggregate-shares",
                     FalseProofSamples::certifyWithFalseAggregateShares,
-                    "result.plaintexts"),
+                    "result.plaintexts",
+                    "replica 1, check=aggregate.proof"),
+                Sample.of(
+                    "shuffle-of-false-commitment",
+                    FalseProofSamples::acceptShuffleOfFalseCommitment,
+                    ACCEPTED + "commitment of mixer 0",
+                    "the verdicts of [replica 0, replica 1] are false",
+                    "entryType=commitment, author=mixer 0"),
                 Sample.ofStart(
                     "valid-shuffle-rejected",
                     run -> decideFirstShuffle(run, proof -> proof, false),
@@ -102,6 +116,18 @@ final class FalseProofSamples {
                 new CiphertextList(
                     input.first().gather(reversed), input.second().gather(reversed))),
         true);
+  }
+
+  private static void acceptShuffleOfFalseCommitment(SampleElection run) {
+    run.finishCasting();
+    CommitmentMessage valid = run.trustees.createCommitment(ofMixer(0));
+    CommitmentProof proof = CommitmentProof.decode(alterEncoding(valid.proof()::encode, 130));
+    run.trustees.decideCommitment(
+        ofMixer(0), new CommitmentMessage(valid.commitment(), valid.proofRecords(), proof), true);
+    run.driver.postMessage(
+        ofMixer(0),
+        new ReadyMessage(1, run.trustees.storeRecords(run.trustees.createKeepList(ofMixer(0)))));
+    run.trustees.decideShuffle(run.trustees.createShuffle(UnaryOperator.identity()), true);
   }
 
   private static Sample alterShuffleProof(String field, int offset) {

@@ -228,6 +228,35 @@ class MirrorTest {
   }
 
   @Test
+  void downloadResumesAfterAnInterruptedRenameOnADedicatedVolume() throws IOException {
+    publishAfter(run.driver::closePolls);
+    Files.createFile(Files.createDirectories(download.resolve("lost+found")).resolve("#12"));
+    Files.createFile(download.resolve("manifest.json.3fa9.tmp"));
+    downloadArchive();
+    Files.move(download.resolve("checkpoint"), download.resolve("checkpoint.9c01d2.tmp"));
+    downloadArchive();
+    assertThat(auditSource(BoardSource.openDirectory(download)).getFailure()).isEmpty();
+  }
+
+  @Test
+  void followerRetriesOnlyTheChunkThatIsUnavailable() throws IOException {
+    run.finishElection(TALLY);
+    run.archiveEdit = board -> Files.delete(board.resolve(getReplyPath(3)));
+    AuditReport report =
+        followElection(
+            new ArrayList<>(), () -> {}, () -> publishAfter(() -> run.archiveEdit = _ -> {}));
+    assertTally(report);
+    assertThat(mirror.requestedPaths)
+        .containsOnlyOnce(getReplyPath(0), getReplyPath(1), getReplyPath(2));
+  }
+
+  @Test
+  void namesTheRuleOfAFileThatAMirrorLacks() throws IOException {
+    assertThat(auditSource(openSource(mirror)).checks().getLast().brokenRule())
+        .isEqualTo("file.missing");
+  }
+
+  @Test
   void downloadOverwritesNoOtherLogAndNoOtherFiles() throws IOException {
     publishAfter(run::finishCasting);
     Path notes = Files.createFile(Files.createDirectory(download).resolve("notes.txt"));

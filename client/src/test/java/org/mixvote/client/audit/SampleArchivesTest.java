@@ -53,7 +53,10 @@ class SampleArchivesTest {
   }
 
   @ParameterizedTest
-  @MethodSource("org.mixvote.client.audit.ValidSamples#listSamples")
+  @MethodSource({
+    "org.mixvote.client.audit.ValidSamples#listSamples",
+    "org.mixvote.client.audit.DirectorySamples#listValidSamples"
+  })
   void verifiesValidElection(Sample sample) throws IOException {
     SampleElection run = sample.runScript();
     Verdict verdict = auditSample("good-" + sample.name(), run);
@@ -67,13 +70,16 @@ class SampleArchivesTest {
 
   @ParameterizedTest
   @MethodSource({
+    "org.mixvote.client.audit.DirectorySamples#listInvalidSamples",
     "org.mixvote.client.audit.FalseProofSamples#listSamples",
     "org.mixvote.client.audit.InvalidLogSamples#listSamples"
   })
   void refusesInvalidElection(Sample sample) throws IOException {
     Verdict verdict = auditSample("bad-" + sample.name(), sample.runScript());
     assertThat(verdict.verified()).isFalse();
-    assertThat(verdict.failure()).as(sample.name()).contains(sample.expectedFindings());
+    assertThat("%s %s".formatted(verdict.checks().getLast(), verdict.misconduct()))
+        .as(sample.name())
+        .contains(sample.expectedFindings());
   }
 
   private static Verdict auditSample(String name, SampleElection run) throws IOException {
@@ -98,8 +104,7 @@ class SampleArchivesTest {
                 .flatMap(found -> found.acceptedShuffles().stream())
                 .map(TrusteeId::toString)
                 .toList(),
-            transcript.stream()
-                .flatMap(found -> found.misconduct().stream())
+            report.misconduct().stream()
                 .map(found -> new Finding(found.trustee().toString(), found.checkName()))
                 .toList(),
             facts.orElse(null),

@@ -1,5 +1,7 @@
 package org.mixvote.client.audit;
 
+import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
@@ -47,6 +49,12 @@ final class SampleElection {
 
   static final Tally TALLY = createTally(0, List.of(5L, 2L, 1L), List.of(2L, 1L, 3L, 2L));
 
+  @FunctionalInterface
+  interface ArchiveEdit {
+    void editDirectory(Path directory) throws IOException;
+  }
+
+  ArchiveEdit archiveEdit = _ -> {};
   final TestElection election;
   final ElectionDriver driver;
   final ProvingTrustees trustees;
@@ -179,6 +187,11 @@ final class SampleElection {
     List<byte[]> log = new ArrayList<>(driver.getLog());
     logEdits.forEach(edit -> edit.accept(log));
     archive.writeLog(log);
+    try {
+      archiveEdit.editDirectory(directory);
+    } catch (IOException exception) {
+      throw new UncheckedIOException(exception);
+    }
   }
 
   /** Encodes {@code plaintexts} with two errors that cancel in their sum. */

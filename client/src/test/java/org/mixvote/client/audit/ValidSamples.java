@@ -39,7 +39,12 @@ final class ValidSamples {
   static List<Sample> listSamples() {
     return List.of(
         Sample.ofStart("honest", _ -> {}),
-        Sample.ofStart("several-tiles", run -> run.driver.advanceUptime(1_800_000)),
+        ElectionFactsTest.IRREGULAR_SAMPLE,
+        Sample.ofStart(
+            "several-tiles",
+            run ->
+                run.driver.advanceUptime(
+                    600 * run.election.getManifest().getTimeouts().maximumTickGapMs())),
         Sample.ofStart(
             "revotes-reissue-postponement", ValidSamples::runRevotesReissueAndPostponement),
         Sample.ofStart(

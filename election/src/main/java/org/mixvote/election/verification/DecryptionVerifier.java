@@ -1,5 +1,6 @@
 package org.mixvote.election.verification;
 
+import java.util.BitSet;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
@@ -39,7 +40,8 @@ import org.mixvote.tlog.blob.BlobReader;
  */
 public final class DecryptionVerifier {
   /** {@code tally} is empty unless every shard has proven plaintexts. */
-  record Report(Optional<Tally> tally, List<Misconduct> misconduct) {}
+  record Report(
+      Optional<Tally> tally, List<Integer> unprovenShardIndexes, List<Misconduct> misconduct) {}
 
   private final BlobReader blobs;
   private final List<CiphertextList> shards;
@@ -150,6 +152,8 @@ public final class DecryptionVerifier {
         .accusations()
         .forEach(entry -> misconduct.add(checkAccusation(snapshot, entry)));
     Map<Hash, PlaintextFinding> findings = new HashMap<>();
+    BitSet unprovenShards = new BitSet();
+    unprovenShards.set(0, shards.size());
     for (PlaintextClaim claim : snapshot.count().claims()) {
       AggregateDecryption aggregate = computeAggregate(claim);
       Map<TrusteeId, Misconduct> invalidShares = new LinkedHashMap<>();
@@ -167,10 +171,14 @@ public final class DecryptionVerifier {
       finding
           .flatMap(PlaintextFinding::defect)
           .ifPresent(defect -> misconduct.add(Misconduct.of(claim.entry(), defect)));
+      finding
+          .flatMap(PlaintextFinding::tally)
+          .ifPresent(_ -> unprovenShards.clear(claim.getShardIndex()));
       misconduct.addAll(invalidShares.values());
     }
     return new Report(
         sumTallies(snapshot, claim -> Optional.ofNullable(findings.get(claim.entry().entryHash()))),
+        unprovenShards.stream().boxed().toList(),
         List.copyOf(misconduct));
   }
 

@@ -1,8 +1,13 @@
 package org.mixvote.election.verification;
 
+import java.util.List;
 import java.util.Optional;
 import java.util.stream.Stream;
 import org.mixvote.common.VerificationException;
+import org.mixvote.election.entry.EntryHeader;
+import org.mixvote.election.entry.Logged;
+import org.mixvote.election.entry.VerdictMessage;
+import org.mixvote.election.participant.TrusteeId;
 import org.mixvote.election.state.cascade.Review;
 import org.mixvote.election.state.cascade.ReviewStatus;
 
@@ -11,7 +16,15 @@ public record ReviewFinding(Review<?> review, Optional<VerificationException> de
   /** Requires that the board's decision, if there is one, equals this node's own. */
   public void requireAgreement() {
     if (review.status() != ReviewStatus.PENDING && review.isAccepted() == defect.isPresent()) {
-      throw new VerificationException("verdict.disagreement", "the board " + describeError());
+      List<TrusteeId> signers = listFalseVerdicts().map(Logged::author).toList();
+      throw new FaultyEntryException(
+          "verdict.disagreement",
+          "the board %s; the verdicts of %s are false".formatted(describeError(), signers),
+          new EntryHeader(
+              review.entry().logIndex(),
+              review.subject().toString(),
+              review.getAuthor().toString()),
+          listMisconduct().toList());
     }
   }
 
@@ -19,14 +32,18 @@ public record ReviewFinding(Review<?> review, Optional<VerificationException> de
   Stream<Misconduct> listMisconduct() {
     return Stream.concat(
         defect.map(finding -> Misconduct.of(review.entry(), finding)).stream(),
-        review.verdicts().stream()
-            .filter(verdict -> verdict.message().failedCheck().isPresent() != defect.isPresent())
+        listFalseVerdicts()
             .map(
                 verdict ->
                     Misconduct.of(
                         verdict,
                         new VerificationException(
                             "verdict.false", verdict.author() + " " + describeError()))));
+  }
+
+  private Stream<Logged<VerdictMessage>> listFalseVerdicts() {
+    return review.verdicts().stream()
+        .filter(verdict -> verdict.message().failedCheck().isPresent() != defect.isPresent());
   }
 
   private String describeError() {

@@ -16,6 +16,6 @@ public record TranscriptReport(
     Optional<Tally> tally, List<TrusteeId> acceptedShuffles, List<Misconduct> misconduct) {
   public TranscriptReport {
     acceptedShuffles = List.copyOf(acceptedShuffles);
-    misconduct = List.copyOf(misconduct);
+    misconduct = Misconduct.sortByLogIndex(misconduct);
   }
 }

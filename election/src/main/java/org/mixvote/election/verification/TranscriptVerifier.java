@@ -3,15 +3,12 @@ package org.mixvote.election.verification;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
-import java.util.Optional;
 import java.util.stream.Stream;
 import org.mixvote.common.Hash;
 import org.mixvote.common.VerificationException;
 import org.mixvote.crypto.elgamal.CiphertextList;
 import org.mixvote.crypto.records.IndexRange;
 import org.mixvote.crypto.records.RecordSource;
-import org.mixvote.election.entry.Logged;
-import org.mixvote.election.entry.ResultMessage;
 import org.mixvote.election.entry.ShuffleMessage;
 import org.mixvote.election.manifest.Manifest;
 import org.mixvote.election.participant.TrusteeId;
@@ -141,22 +138,7 @@ public final class TranscriptVerifier {
         cascadeChecker.getList(snapshot, snapshot.getSealedListHash().orElseThrow());
     DecryptionVerifier.Report decryption =
         new DecryptionVerifier(snapshot, blobs, sealedList).checkEntries(snapshot);
-    Optional<Tally> tally = decryption.tally();
-    if (tally.isEmpty()) {
-      throw new VerificationException(
-          "result.plaintexts", "a result is certified, but a shard has no proven plaintexts");
-    }
-    if (!tally.get().equals(certifiedTally)) {
-      throw describeFalseTally(certifiedTally, tally.get());
-    }
-    List<Misconduct> misconduct = new ArrayList<>(decryption.misconduct());
-    for (Logged<ResultMessage> result : snapshot.count().results()) {
-      Tally postedTally = result.message().tally();
-      if (!postedTally.equals(certifiedTally)) {
-        misconduct.add(Misconduct.of(result, describeFalseTally(postedTally, certifiedTally)));
-      }
-    }
-    return misconduct;
+    return ResultVerifier.verifyResults(snapshot, certifiedTally, decryption);
   }
 
   private static ReviewFinding checkReview(
@@ -184,11 +166,5 @@ public final class TranscriptVerifier {
           "%s is %s, but the preceding list is %s"
               .formatted(description, actualHash, expectedHash));
     }
-  }
-
-  private static VerificationException describeFalseTally(Tally postedTally, Tally provenTally) {
-    return new VerificationException(
-        "result.tally",
-        "the result states " + postedTally + ", the plaintexts give " + provenTally);
   }
 }

@@ -80,16 +80,22 @@ public final class TestElection {
   /** Creates an election whose manifest {@code settings} adjusts. */
   public TestElection(
       int replicaCount, int mixerCount, int rollSize, UnaryOperator<ManifestBuilder> settings) {
+    this(replicaCount, mixerCount, IntStream.range(0, rollSize), settings);
+  }
+
+  /** Creates a roll with the credential of each of {@code credentialIndexes}, which may repeat. */
+  public TestElection(
+      int replicaCount,
+      int mixerCount,
+      IntStream credentialIndexes,
+      UnaryOperator<ManifestBuilder> settings) {
     keys =
         Map.of(
             Role.REPLICA, createKeys(Role.REPLICA, replicaCount),
             Role.MIXER, createKeys(Role.MIXER, mixerCount),
             Role.REGISTRAR, createKeys(Role.REGISTRAR, REGISTRAR_COUNT));
     credentials =
-        IntStream.range(0, rollSize)
-            .parallel()
-            .mapToObj(index -> deriveCredential(index, 0))
-            .toList();
+        credentialIndexes.parallel().mapToObj(index -> deriveCredential(index, 0)).toList();
     ByteWriter rollKeys = new ByteWriter();
     credentials.forEach(credential -> rollKeys.writeBytes(credential.getPublicKeyBytes()));
     roll = Roll.of(rollKeys.toBytes());

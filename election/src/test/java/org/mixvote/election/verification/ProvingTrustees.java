@@ -87,8 +87,12 @@ public final class ProvingTrustees implements BlobReader {
 
   /** Posts the author's commitment and keep list, after close. */
   public void acquireLease(TrusteeId author) {
+    acquireLease(author, createKeepList(author));
+  }
+
+  public RecordSource createKeepList(TrusteeId author) {
     int ballotCount = driver.getCascade().getInput().getBallotCount();
-    acquireLease(author, createProver(author).createKeepList(ballotCount));
+    return createProver(author).createKeepList(ballotCount);
   }
 
   public void acquireLease(TrusteeId author, RecordSource keepList) {
