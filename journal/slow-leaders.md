@@ -43,7 +43,7 @@ The last six rows ran for 100 s, or 10 s for the last two, at a lower rate. Wher
 
 **What failed.**
 
-- Capping each height's excess, so that a suspicion took three heights: 872 ms for the 150 ms fsync, against 579 without the cap.
+- Capping each height's excess, so that a suspicion took three heights: 872 ms for the 150 ms fsync; removing the cap alone gave 579.
 - Counting probes since the last echo: a capped link still delivers late ones, so its replica took ballots for 3 s (1,899 ms at 10 Mbit/s).
   Counting the probes sent after the echoed one gave 949.
 - The first model of a 6 s round delayed only the proposal. Its tick was then beyond the clock skew, and no timeout could help.

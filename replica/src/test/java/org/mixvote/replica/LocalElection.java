@@ -9,6 +9,7 @@ import java.net.InetAddress;
 import java.net.ServerSocket;
 import java.net.URI;
 import java.nio.file.Path;
+import java.time.Clock;
 import java.time.Duration;
 import java.time.OffsetDateTime;
 import java.time.ZoneOffset;
@@ -128,6 +129,15 @@ final class LocalElection implements AutoCloseable {
   Replica startReplica(
       int index, Optional<PublicCertificate> certificate, Optional<VotingPage> page)
       throws IOException {
+    return startReplica(index, certificate, page, ReplicaDecorator.NONE);
+  }
+
+  Replica startReplica(
+      int index,
+      Optional<PublicCertificate> certificate,
+      Optional<VotingPage> page,
+      ReplicaDecorator decorator)
+      throws IOException {
     Replica replica =
         Replica.start(
             new ReplicaConfiguration(
@@ -137,7 +147,9 @@ final class LocalElection implements AutoCloseable {
                 directory.resolve("roll"),
                 directory.resolve("replica-" + index),
                 certificate,
-                page));
+                page),
+            decorator,
+            Clock.systemUTC());
     resources.addResource(replica);
     return replica;
   }
