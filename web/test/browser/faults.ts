@@ -1,5 +1,5 @@
 import assert from "node:assert/strict";
-import type { Fixture } from "./fixture";
+import { type Fixture, STEP_TIMEOUT_MS } from "./fixture";
 import { alterCredentialStatements, alterResponses } from "./altered-responses";
 import {
   CAST_BUTTON,
@@ -113,6 +113,7 @@ export function registerFaultTests({ cluster, testInBrowser }: Fixture): void {
     const ballots = recordBallots(page);
     await prepareBallot(page, cluster.getVoter(5));
     const secondPage = await page.context().browser()!.newPage();
+    secondPage.setDefaultTimeout(STEP_TIMEOUT_MS);
     await prepareBallot(secondPage, cluster.getVoter(5), ["No", "Neither"]);
     await castBallot(secondPage);
     await secondPage.close();

@@ -4,7 +4,7 @@ import { chromium, type Page } from "playwright-core";
 import { startCluster } from "./cluster";
 import { VIEWPORTS } from "./steps";
 
-const STEP_TIMEOUT_MS = 60_000;
+export const STEP_TIMEOUT_MS = 60_000;
 
 export type Fixture = Awaited<ReturnType<typeof startFixture>>;
 

@@ -98,7 +98,7 @@ export function registerWatchingTests(testSite: SiteTest): void {
       board.alterStatus = (status) => ({ ...status, phase: "finished", result });
       await page.clock.fastForward(3000);
       await inspectScreen(page, "watch-close-result", "“No” has the most votes, ahead by 990");
-      assert.match(await readScreen(page), /49\.99%.*50\.01%/s);
+      assert.match(await readScreen(page), /49\.99%.*50\.01%.*Did not take part/s);
     },
     new MockBoard(4, { mixers }),
   );

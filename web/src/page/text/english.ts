@@ -230,6 +230,7 @@ export const ENGLISH = {
   "cascade.invalidCommitment": "The servers rejected the proof of its commitment.",
   "cascade.progress": "Verified shuffles: {count} of {total} mixers.",
   "cascade.invalidShuffle": "The servers rejected the proof of its shuffle, which is not used.",
+  "cascade.missed": "Did not take part",
   "result.summary": "Ballots counted: {count}. Of those, invalid: {invalid}.",
   "result.certified": "Certified on {time}. Percentages exclude blank answers.",
   "result.leader": "“{choice}” has the most votes, ahead by {margin}.",

@@ -235,6 +235,7 @@ export const FRENCH: typeof ENGLISH = {
   "cascade.progress": "Mélanges vérifiés : {count} sur {total} mélangeurs.",
   "cascade.invalidShuffle":
     "Les serveurs ont rejeté la preuve de son mélange, qui n’est pas utilisé.",
+  "cascade.missed": "N’a pas participé",
   "result.summary": "Bulletins comptés : {count}. Dont nuls : {invalid}.",
   "result.certified": "Certifié le {time}. Les pourcentages excluent les votes blancs.",
   "result.leader": "« {choice} » arrive en tête avec {margin} voix d’avance.",

@@ -236,6 +236,7 @@ export const GERMAN: typeof ENGLISH = {
   "cascade.progress": "Geprüfte Mischungen: {count} von {total} Mischern.",
   "cascade.invalidShuffle":
     "Die Server haben den Beweis seiner Mischung abgelehnt; sie wird nicht verwendet.",
+  "cascade.missed": "Nicht teilgenommen",
   "result.summary": "Gezählte Stimmen: {count}. Davon ungültig: {invalid}.",
   "result.certified": "Bestätigt am {time}. Die Prozentwerte enthalten keine leeren Antworten.",
   "result.leader": "„{choice}“ hat die meisten Stimmen; Vorsprung: {margin}.",

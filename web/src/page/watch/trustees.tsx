@@ -7,6 +7,7 @@ import { formatTime, getText } from "../text";
 const CASCADE_TONES = {
   none: "neutral",
   absent: "neutral",
+  missed: "neutral",
   ready: "neutral",
   leased: "info",
   under_review: "info",
@@ -25,6 +26,11 @@ const STATES_BY_OUTCOME = {
 
 export function getTrusteeName({ manifest }: Election, { role, index }: TrusteeId): string {
   return manifest[`${role}s`][index]?.name ?? `${role} ${index}`;
+}
+
+/** An absent mixer can still become ready until the cascade is sealed. */
+function getMixerState(state: Status["trustees"][number]["cascade"], { phase }: Status) {
+  return state === "absent" && phase !== "mixing" ? "missed" : state;
 }
 
 /** Every lease in order, then the mixers whose state no lease shows. */
@@ -73,7 +79,7 @@ export function CascadeCard({ election, status }: { election: Election; status: 
         {remainingMixers.map(({ node, cascade, commitment }) => (
           <TimelineItem
             name={getTrusteeName(election, node)}
-            state={commitment === "rejected" ? "excluded" : cascade}
+            state={commitment === "rejected" ? "excluded" : getMixerState(cascade, status)}
           >
             {commitment === "rejected" && <p>{getText("cascade.invalidCommitment")}</p>}
           </TimelineItem>
