@@ -50,7 +50,9 @@ test("the specification lists every rule that the verifiers name", () => {
 
 test("both verifiers have every rule that the specification lists", () => {
   const javaNames = findSourceNames(
-    ...["audit", "election", "crypto", "tlog"].map((module) => `../${module}/src/main`),
+    ...["administration", "audit", "election", "crypto", "tlog"].map(
+      (module) => `../${module}/src/main`,
+    ),
   );
   const typescriptNames = findSourceNames("src/verifier", "src/protocol");
   for (const row of RULES.split("\n")) {

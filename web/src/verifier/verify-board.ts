@@ -112,7 +112,8 @@ async function runSteps(
   const election = await runStep(
     "manifest",
     () => readElection(request),
-    ({ id }) => `the manifest has the election id ${hex.encode(id)}`,
+    ({ id, manifest }) =>
+      `the manifest of this ${manifest.rehearsal ? "rehearsal" : "binding election"} has the election id ${hex.encode(id)}`,
   );
   const roll = await runStep(
     "roll",

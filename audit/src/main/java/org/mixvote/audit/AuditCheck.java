@@ -23,11 +23,11 @@ public record AuditCheck(
     @Nullable Long logIndex,
     @Nullable String entryType,
     @Nullable String author) {
-  static AuditCheck ofSuccess(String name, String detail) {
+  public static AuditCheck ofSuccess(String name, String detail) {
     return new AuditCheck(name, true, detail, null, null, null, null);
   }
 
-  static AuditCheck ofFailure(String name, Exception failure) {
+  public static AuditCheck ofFailure(String name, Exception failure) {
     String detail =
         failure instanceof FileSystemException
             ? failure.toString()

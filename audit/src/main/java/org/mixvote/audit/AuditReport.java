@@ -2,6 +2,7 @@ package org.mixvote.audit;
 
 import java.util.List;
 import java.util.Optional;
+import java.util.stream.Stream;
 import org.mixvote.election.verification.Misconduct;
 import org.mixvote.tlog.checkpoint.CertifiedCheckpoint;
 
@@ -18,6 +19,15 @@ public record AuditReport(
     Optional<AuditedElection> election,
     Optional<CertifiedCheckpoint> checkpoint,
     List<Misconduct> misconduct) {
+  /** Returns this report with a further check, whose failure fails the audit. */
+  public AuditReport withCheck(AuditCheck check) {
+    return new AuditReport(
+        Stream.concat(checks.stream(), Stream.of(check)).toList(),
+        election.filter(_ -> check.passed()),
+        checkpoint,
+        misconduct);
+  }
+
   public boolean isVerified() {
     return election.isPresent();
   }

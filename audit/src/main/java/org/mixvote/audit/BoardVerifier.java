@@ -83,7 +83,9 @@ public final class BoardVerifier {
         recordCheck(
             "manifest",
             () -> source.readManifest(electionId),
-            _ -> "the manifest has the election id " + electionId);
+            read ->
+                "the manifest of this %s has the election id %s"
+                    .formatted(read.isRehearsal() ? "rehearsal" : "binding election", electionId));
     AuditState state = openState(electionId);
     BlobCoverage blobs = new BlobCoverage(source, retrier, this::reportProgress);
     PrefixVerifier verifier =

@@ -20,6 +20,7 @@ import org.mixvote.cli.node.PreflightCommand;
 import org.mixvote.cli.node.ReplicaCommand;
 import org.mixvote.cli.observer.ArchiveCommand;
 import org.mixvote.cli.observer.AuditCommand;
+import org.mixvote.cli.observer.EntryCommand;
 import org.mixvote.cli.observer.StatusCommand;
 import org.mixvote.cli.page.PageCommand;
 import org.mixvote.cli.proposal.ConfirmCloseCommand;
@@ -144,6 +145,7 @@ public final class Main {
     commands.put("status", StatusCommand.class);
     commands.put("archive", ArchiveCommand.class);
     commands.put("audit", AuditCommand.class);
+    commands.put("entry", EntryCommand.class);
     commands.put("export", ExportCommand.class);
     commands.put("benchmark", BenchmarkCommand.class);
     return commands;

@@ -50,7 +50,7 @@ record ResultDocument(
     int shuffleCount,
     List<String> misconduct,
     ElectionFacts facts) {
-  private static final int FORMAT_VERSION = 2;
+  static final int FORMAT_VERSION = 2;
 
   enum Outcome {
     CERTIFIED,

@@ -6,6 +6,8 @@ import java.time.Duration;
 import java.util.Optional;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
+import org.mixvote.administration.result.PublishedResult;
+import org.mixvote.audit.AuditReport;
 import org.mixvote.cli.CommandClock;
 import org.mixvote.cli.ElectionIdOption;
 import org.mixvote.cli.ExitStatus;
@@ -40,6 +42,12 @@ public final class AuditCommand implements Callable<Integer> {
           "Record verified work in FILE and resume from it. Use only a file that you created.")
   @Nullable Path stateFile;
 
+  @Option(
+      names = "--result",
+      paramLabel = "FILE",
+      description = "Also require that this published result.json agrees with the board.")
+  @Nullable Path resultFile;
+
   @Mixin OutputOptions output;
   @Mixin CommandClock time;
 
@@ -53,10 +61,18 @@ public final class AuditCommand implements Callable<Integer> {
             isFollowing ? Optional.of(POLL_INTERVAL) : Optional.empty(),
             Optional.ofNullable(stateFile));
     AuditListener listener = new ProgressPrinter(new Progress(output::printProgress));
+    PublishedResult published = resultFile == null ? null : PublishedResult.readFile(resultFile);
     AuditSummary summary =
         AuditSummary.from(
             board.callWithSource(
-                source -> Audit.auditBoard(source, pinned.getElectionId(), options, listener)));
+                source -> {
+                  AuditReport report =
+                      Audit.auditBoard(source, pinned.getElectionId(), options, listener);
+                  return published != null && report.isVerified()
+                      ? report.withCheck(
+                          published.compareWithBoard(report.election().orElseThrow(), source))
+                      : report;
+                }));
     AuditDocument document =
         AuditDocument.create(
             time.getClock().instant(), board.listLocations(), pinned.getElectionId(), summary);

@@ -1,0 +1,68 @@
+package org.mixvote.cli;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.mixvote.common.Hash;
+
+class AuditorCommandsTest {
+  private ReleaseFixture fixture;
+  private String boardOptions;
+
+  @BeforeEach
+  void extractArchive(@TempDir Path directory) throws Exception {
+    fixture = ReleaseFixture.extractRelease("0.1.0", directory);
+    boardOptions =
+        " ./auditor/archive --election-id "
+            + Hash.compute(
+                Files.readAllBytes(fixture.resolvePath("auditor/archive/manifest.json")));
+  }
+
+  @Test
+  void auditComparesBothVersionsOfAPublishedResult() throws IOException {
+    fixture
+        .runCommand("export result" + boardOptions + " --output-directory ./export")
+        .assertSuccess();
+    for (String path : List.of("officials/result/result.json", "export/result.json")) {
+      String command = "audit" + boardOptions + " --result ./" + path;
+      assertThat(fixture.runCommand(command).assertSuccess().output())
+          .contains(
+              "agrees with the board",
+              "REHEARSAL",
+              "Should the town build the bridge?",
+              "Reissues: 1");
+
+      Path file = fixture.resolvePath(path);
+      Files.writeString(file, Files.readString(file).replace("\"count\" : 6", "\"count\" : 7"));
+      assertThat(fixture.runCommand(command).output())
+          .contains("$.questions[0].choices[0].count is 7, but the board gives 6", "NOT verified");
+    }
+  }
+
+  @Test
+  void entryShowsTheResultThatFixedTheOutcome() {
+    long logSize =
+        fixture
+            .runCommand("audit --json" + boardOptions)
+            .parseJson()
+            .requiredAt("/facts/outcome_log_size")
+            .asLong();
+    String command = "entry" + boardOptions + " --log-index ";
+
+    assertThat(fixture.runCommand(command + (logSize - 1)).assertSuccess().output())
+        .containsSubsequence(
+            "type result, author replica ",
+            "Board time: 2027-01-08T09:29:25.603Z",
+            "[6,4]",
+            "index " + (logSize - 1));
+    assertThat(fixture.runCommand(command + "0 --json").parseJson().required("entry_type").asText())
+        .isEqualTo("tick");
+    fixture.runCommand(command + 279).assertFailure(1, "the log index");
+  }
+}
