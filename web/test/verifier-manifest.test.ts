@@ -53,7 +53,7 @@ const VERSION_2_TEXT = vectors.manifest
   .replace('"maximum_tick_gap_ms":3000', '"maximum_tick_gap_ms":13000')
   .replace(
     '"replicas":',
-    '"rules":{"key_deadline":"2001-01-01T00:00:00Z","suspension_window_ms":900000},"replicas":',
+    '"rules":{"key_deadline":"2001-01-01T00:00:00Z","suspension_window_ms":900000,"cascade":{"first_turn_ms":13000,"second_turn_ms":19000,"deadline_ms":420000,"commitment_lead_ms":0}},"replicas":',
   );
 
 test("both manifest versions yield their rules", () => {
@@ -63,11 +63,10 @@ test("both manifest versions yield their rules", () => {
     minimumTickGapMs: 13_000,
     outageThresholdMs: 40_000,
     suspensionWindowMs: 900_000,
-    leaseMarginMs: 18_000,
     isFirstCounterRequired: true,
     embargoTime: undefined,
   });
-  assert.equal(verifyText(vectors.manifest).rules.leaseMarginMs, 13_000);
+  assert.equal(verifyText(vectors.manifest).rules.outageThresholdMs, Infinity);
 });
 
 for (const [description, original, replacement, expectedError] of [
@@ -76,8 +75,8 @@ for (const [description, original, replacement, expectedError] of [
   ["a tick gap that a leader can exceed", ":13000", ":12999", /maximum_tick_gap_ms 12999/],
   [
     "an embargo before the opening",
-    ":900000}",
-    ':900000,"embargo_time":"2001-01-01T00:00:00Z"}',
+    'lead_ms":0}}',
+    'lead_ms":0},"embargo_time":"2001-01-01T00:00:00Z"}',
     /embargo_time/,
   ],
   ["a key deadline after the opening", '"2001-', '"9001-', /key_deadline/],

@@ -1,4 +1,4 @@
-/** The parameters in which manifest versions differ. No other code depends on the version. */
+/** The parameters in which manifest versions differ, except those of the cascade's turns. */
 import { requireCheck } from "./encoding";
 
 /** The keys of manifest.json from which the rules derive. */
@@ -23,7 +23,6 @@ export interface ElectionRules {
   /** The longest gap between ticks that is not an outage. */
   outageThresholdMs: number;
   suspensionWindowMs: number;
-  leaseMarginMs: number;
   isFirstCounterRequired: boolean;
   /** The first scheduled time before which nothing is decrypted. */
   embargoTime?: string;
@@ -40,7 +39,6 @@ export function deriveRules(
     `format_version is ${format_version}, expected ${expectedVersion}`,
   );
   const { round_timeout_ms, censorship_timeout_ms, clock_skew_ms, tick_interval_ms } = timeouts;
-  const censorshipMs = (faultCount + 1) * censorship_timeout_ms;
   if (!rules) {
     return {
       keyDeadline: "1970-01-01T00:00:00Z",
@@ -48,7 +46,6 @@ export function deriveRules(
       minimumTickGapMs: tick_interval_ms,
       outageThresholdMs: Infinity,
       suspensionWindowMs: 0,
-      leaseMarginMs: censorshipMs + clock_skew_ms,
       isFirstCounterRequired: false,
     };
   }
@@ -61,7 +58,6 @@ export function deriveRules(
     minimumTickGapMs: 2 * clock_skew_ms + tick_interval_ms + firstRoundMs,
     outageThresholdMs: Math.max(40_000, 2 * (clock_skew_ms + heightMs)),
     suspensionWindowMs: rules.suspension_window_ms,
-    leaseMarginMs: censorshipMs + 2 * clock_skew_ms,
     isFirstCounterRequired: true,
     embargoTime: rules.embargo_time,
   };

@@ -129,6 +129,12 @@ const MANIFEST = v.object({
     v.object({
       key_deadline: OFFSET_TIME,
       suspension_window_ms: TIMEOUT,
+      cascade: v.object({
+        first_turn_ms: TIMEOUT,
+        second_turn_ms: TIMEOUT,
+        deadline_ms: TIMEOUT,
+        commitment_lead_ms: defineInteger(0, 7 * DAY_MS),
+      }),
       embargo_time: v.exactOptional(OFFSET_TIME),
     }),
   ),

@@ -6,11 +6,11 @@ import type { Clock } from "./clock";
 import { requireCurrentValue } from "./counter";
 import { Review } from "./review";
 import { requireDimensions, requireReplica, type TrusteeEntry } from "./trustee-entry";
+import { Turns } from "./turns";
 
 const PROOF_RECORD_BYTE_COUNT = 130;
-const MAXIMUM_ATTEMPT_WITH_FLOOR = 2;
+const LAST_REGULAR_TURN = 2;
 const MAXIMUM_ATTEMPT = 100;
-const MAXIMUM_LEASE_DOUBLING_COUNT = 4;
 const SHUFFLE_STATUSES = {
   undecided: "under review",
   accepted: "accepted",
@@ -32,18 +32,15 @@ export class Cascade {
   currentListHash?: string;
   isSealed = false;
   private ballotCount = 0;
-  private graceMs: number;
-  private lease?: { holder: Trustee; expiryUptime: number };
-  private readonly expiredLeaseCounts = new Map<Trustee, number>();
-  private readonly queue: Set<Trustee>;
+  private lease?: { holder: Trustee; expiryUptime: number; overdueAuthors: Set<Trustee> };
+  private leaseCount = 0;
+  private readonly turns: Turns;
 
   constructor(
     private readonly election: Election,
     private readonly clock: Clock,
   ) {
-    const { mixer, replica } = election.committees;
-    this.queue = new Set([...mixer.members, ...replica.members]);
-    this.graceMs = election.manifest.timeouts.grace_ms;
+    this.turns = new Turns(election);
   }
 
   startMixing(inputList: Uint8Array): void {
@@ -51,7 +48,7 @@ export class Cascade {
     this.ballotCount = inputList.length / (2 * POINT_BYTE_COUNT);
   }
 
-  applyCommitment(entry: TrusteeEntry<"commitment">): void {
+  applyCommitment(entry: TrusteeEntry<"commitment">, closingTime: number): void {
     const rollSize = this.election.manifest.roll.size;
     requireCheck(
       !this.commitments.has(entry.author),
@@ -59,6 +56,7 @@ export class Cascade {
       `${entry.author.name} has a commitment`,
     );
     this.requireUnsealed();
+    requireCheck(this.admitsCommitments(entry.author.committee, closingTime), "premature", "commitments have ended");
     requireDimensions("commitment", entry.commitment, POINT_BYTE_COUNT, rollSize);
     requireDimensions("proof", entry.proofRecords, PROOF_RECORD_BYTE_COUNT, rollSize);
     this.commitments.set(entry.author, new Review(entry, this.election.weakQuorumSize));
@@ -79,7 +77,7 @@ export class Cascade {
       "premature",
       `${author.name} has no accepted commitment`,
     );
-    requireCurrentValue("attempt", entry.attempt, this.getAttempt(author));
+    requireCurrentValue("attempt", entry.attempt, this.turns.getAttempt(author));
     requireDimensions("keep list", keepList, 1, Math.ceil(this.election.manifest.roll.size / 8));
     const expectedId = (this.readyEntries.get(author) ?? entry).keepList.id;
     requireCheck(
@@ -87,6 +85,12 @@ export class Cascade {
       "invalid_content",
       `the keep list is ${keepList.id}, expected ${expectedId}`,
     );
+    requireCheck(
+      !entry.hasWaiver || (entry.attempt === 1 && this.turns.mayWaive(author)),
+      "invalid_content",
+      `${author.name} cannot post a waiver for attempt ${entry.attempt}`,
+    );
+    if (entry.attempt === 1) this.turns.recordFirstReady(author, entry.hasWaiver);
     this.readyEntries.set(author, entry);
   }
 
@@ -94,7 +98,7 @@ export class Cascade {
     const { author, inputHash } = entry;
     requireCheck(!this.shuffles.has(author), "duplicate", `${author.name} has a shuffle`);
     this.requireUnsealed();
-    requireCurrentValue("attempt", entry.attempt, this.getAttempt(author));
+    requireCurrentValue("attempt", entry.attempt, this.turns.getAttempt(author));
     requireCheck(this.lease?.holder === author, "premature", `${author.name} holds no lease`);
     requireCheck(
       inputHash === this.currentListHash,
@@ -123,17 +127,21 @@ export class Cascade {
       this.currentListHash = entry.output.id;
   }
 
+  applyOverdue(entry: TrusteeEntry<"overdue">): void {
+    const { author, leaseNumber } = entry;
+    requireReplica(entry);
+    requireCheck(!this.turns.isVersion1, "unauthorized", "version 1 has no Overdue entries");
+    requireCheck(leaseNumber < this.leaseCount, "premature", `lease ${leaseNumber} is not granted`);
+    requireCheck(this.lease && leaseNumber === this.leaseCount - 1, "obsolete", `lease ${leaseNumber} has ended`);
+    const { overdueAuthors, holder } = this.lease;
+    requireCheck(!overdueAuthors.has(author), "duplicate", `${author.name} has an Overdue entry for lease ${leaseNumber}`);
+    overdueAuthors.add(author);
+    if (overdueAuthors.size >= this.election.quorumSize) this.expireLease(holder);
+  }
+
   applyTick(addedUptime: number): void {
-    if (!this.isActive()) return;
-    if (!this.lease) {
-      this.graceMs = Math.max(0, this.graceMs - addedUptime);
-    } else if (this.clock.uptime >= this.lease.expiryUptime) {
-      const { holder } = this.lease;
-      this.expiredLeaseCounts.set(holder, this.getAttempt(holder));
-      this.queue.delete(holder);
-      this.queue.add(holder);
-      this.lease = undefined;
-    }
+    this.turns.addUptime(addedUptime, this.isActive() && !this.lease);
+    if (this.lease && this.clock.uptime >= this.lease.expiryUptime) this.expireLease(this.lease.holder);
   }
 
   /** Runs after each entry: seals the current list or grants a lease, if the rules allow either. */
@@ -148,11 +156,31 @@ export class Cascade {
         this.hasFloor(replica) &&
         dispensableCount === remainingMixers.length);
     if (this.isSealed) return;
-    const needsReplica = dispensableCount > 0 && !this.hasFloor(replica);
+    const requiredCount = this.turns.isVersion1 ? 1 : remainingMixers.length;
+    const needsReplica = dispensableCount >= requiredCount && !this.hasFloor(replica);
     const holder =
       this.findReadyMember(mixer) ?? (needsReplica ? this.findReadyMember(replica) : undefined);
-    if (holder)
-      this.lease = { holder, expiryUptime: this.clock.uptime + this.computeLeaseMs(holder) };
+    if (!holder) return;
+    const expiryUptime = this.clock.uptime + this.turns.computeTickExpiryMs(holder, this.ballotCount);
+    this.lease = { holder, expiryUptime, overdueAuthors: new Set() };
+    this.leaseCount++;
+  }
+
+  private expireLease(holder: Trustee): void {
+    this.turns.recordExpiry(holder);
+    this.lease = undefined;
+  }
+
+  private admitsCommitments({ members, shuffleFloor }: Committee, closingTime: number): boolean {
+    const leadMs = this.election.manifest.rules?.cascade.commitment_lead_ms ?? 0;
+    if (leadMs === 0 || this.clock.time < closingTime - leadMs) return true;
+    const usableMembers = members.filter(
+      (member) =>
+        this.commitments.get(member)?.decision === "accepted" &&
+        !this.isDispensable(member) &&
+        (this.shuffles.has(member) || this.turns.getTurn(member) <= LAST_REGULAR_TURN),
+    );
+    return usableMembers.length < shuffleFloor;
   }
 
   /** Whether the cascade has started, is not sealed, and has no shuffle under review. */
@@ -168,10 +196,6 @@ export class Cascade {
     requireCheck(!this.isSealed, "obsolete", "the cascade is sealed");
   }
 
-  private getAttempt(trustee: Trustee): number {
-    return 1 + (this.expiredLeaseCounts.get(trustee) ?? 0);
-  }
-
   private hasFloor({ members, shuffleFloor }: Committee): boolean {
     return (
       members.filter((member) => this.shuffles.get(member)?.decision === "accepted").length >=
@@ -184,37 +208,29 @@ export class Cascade {
     if (shuffle) return SHUFFLE_STATUSES[shuffle.decision];
     if (this.commitments.get(trustee)?.decision === "rejected") return "excluded";
     if (this.lease?.holder === trustee) return "leased";
-    const attempt = this.getAttempt(trustee);
+    const attempt = this.turns.getAttempt(trustee);
+    const lastTurn = trustee.committee.role === "mixer" && this.turns.isPastDeadline() ? 1 : LAST_REGULAR_TURN;
     if (
       attempt > MAXIMUM_ATTEMPT ||
-      (attempt > MAXIMUM_ATTEMPT_WITH_FLOOR && this.hasFloor(trustee.committee))
+      (this.turns.getTurn(trustee) > lastTurn && this.hasFloor(trustee.committee))
     ) {
       return "out of attempts";
     }
     return this.readyEntries.get(trustee)?.attempt === attempt ? "ready" : "absent";
   }
 
-  private isDispensable(mixer: Trustee): boolean {
-    const status = this.getStatus(mixer);
+  private isDispensable(trustee: Trustee): boolean {
+    const status = this.getStatus(trustee);
     return (
       status === "excluded" ||
       status === "out of attempts" ||
-      (status === "absent" && this.graceMs === 0)
+      (status === "absent" && !this.turns.hasGrace(trustee))
     );
   }
 
   private findReadyMember(committee: Committee): Trustee | undefined {
-    return [...this.queue].find(
+    return [...this.turns.queue].find(
       (trustee) => trustee.committee === committee && this.getStatus(trustee) === "ready",
     );
-  }
-
-  private computeLeaseMs(holder: Trustee): number {
-    const { timeouts } = this.election.manifest;
-    const baseMs =
-      timeouts.lease_base_ms +
-      Math.ceil((this.ballotCount * timeouts.lease_microseconds_per_ballot) / 1000) +
-      this.election.rules.leaseMarginMs;
-    return baseMs * 2 ** Math.min(this.getAttempt(holder) - 1, MAXIMUM_LEASE_DOUBLING_COUNT);
   }
 }

@@ -177,11 +177,13 @@ export class ElectionState {
       case "confirmation":
         return this.getActiveCeremony(entry).applyConfirmation(entry);
       case "commitment":
-        return this.cascade.applyCommitment(entry);
+        return this.cascade.applyCommitment(entry, this.schedule.closingTime);
       case "ready":
         return this.cascade.applyReady(entry);
       case "shuffle":
         return this.cascade.applyShuffle(entry);
+      case "overdue":
+        return this.cascade.applyOverdue(entry);
       case "verdict":
         return this.cascade.applyVerdict(entry);
       default:

@@ -110,7 +110,7 @@ function readBody(
         proof: readProofBytes(reader, readCommitmentProof),
       } as const;
     case 0x24:
-      return { type: "ready", attempt: reader.readUint(2), keepList: readBlob() } as const;
+      return { type: "ready", hasWaiver: reader.readOptional(() => true) ?? false, attempt: reader.readUint(1), keepList: readBlob() } as const;
     case 0x25:
       return {
         type: "shuffle",
@@ -154,6 +154,8 @@ function readBody(
         shardIndex: reader.readUint(2),
         share: readBlob(),
       } as const;
+    case 0x2c:
+      return { type: "overdue", leaseNumber: reader.readUint(4) } as const;
     default:
       throw new VerificationError("encoding", `unknown entry type ${type}`);
   }

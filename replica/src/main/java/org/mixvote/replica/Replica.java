@@ -187,7 +187,7 @@ public final class Replica implements AutoCloseable {
     startNodeListener(vertx, api);
 
     LocalBoard localBoard =
-        new LocalBoard(manifest, key, views, board, data, api::submitLocalEntry);
+        new LocalBoard(manifest, key, views, board, data, api::submitLocalEntry, api::hasShuffle);
     ReplicaDuties duties =
         ReplicaDuties.start(
             vertx,

@@ -1,5 +1,6 @@
 package org.mixvote.administration.draft;
 
+import org.mixvote.election.manifest.CascadeSettings;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.fasterxml.jackson.dataformat.toml.TomlMapper;
 import java.io.IOException;
@@ -49,7 +50,8 @@ public record ElectionFile(ElectionDraft draft, ZoneId openingZone, ZoneId closi
           "suspension_window_ms",
           "embargo_time",
           "questions",
-          "timeouts");
+          "timeouts",
+          "cascade");
 
   public static ElectionFile from(ElectionDraft draft) {
     return new ElectionFile(
@@ -109,6 +111,9 @@ public record ElectionFile(ElectionDraft draft, ZoneId openingZone, ZoneId closi
         isRehearsal
             ? RuleSettings.createForRehearsal(openingTime)
             : RuleSettings.createDefault(openingTime);
+    CascadeSettings cascade = CascadeSettings.createDefault(
+        root.getField("roll_size").toInteger(1, Integer.MAX_VALUE),
+        root.getField("mixers").toList(1, MAXIMUM_IDENTITY_FILE_COUNT).size(), isRehearsal);
     return new RuleSettings(
         root.findField("key_deadline")
             .map(value -> parseTime(value).toOffsetDateTime())
@@ -116,21 +121,27 @@ public record ElectionFile(ElectionDraft draft, ZoneId openingZone, ZoneId closi
         root.findField("suspension_window_ms")
             .map(value -> (long) value.toInteger(0, Integer.MAX_VALUE))
             .orElse(defaults.suspensionWindowMs()),
+        root.findField("cascade").map(value -> applyOverrides(value, cascade, CascadeSettings.class)).orElse(cascade),
         root.findField("embargo_time")
             .map(value -> parseTime(value).toOffsetDateTime())
             .orElse(null));
   }
 
-  private static Timeouts parseTimeouts(Document overrides) {
-    ObjectNode timeouts = Json.decode(Json.encode(Timeouts.DEFAULT), ObjectNode.class);
-    List<String> keys = timeouts.properties().stream().map(Map.Entry::getKey).toList();
+  /** Returns {@code defaults}, a record of integers, with the values of {@code overrides}. */
+  private static <T extends Record> T applyOverrides(Document overrides, T defaults, Class<T> type) {
+    ObjectNode values = Json.decode(Json.encode(defaults), ObjectNode.class);
+    List<String> keys = values.properties().stream().map(Map.Entry::getKey).toList();
     overrides.requireKnownKeys(keys);
     for (String key : keys) {
       overrides
           .findField(key)
-          .ifPresent(value -> timeouts.put(key, value.toInteger(0, Integer.MAX_VALUE)));
+          .ifPresent(value -> values.put(key, value.toInteger(0, Integer.MAX_VALUE)));
     }
-    Timeouts parsed = Json.decode(Json.encode(timeouts), Timeouts.class);
+    return Json.decode(Json.encode(values), type);
+  }
+
+  private static Timeouts parseTimeouts(Document overrides) {
+    Timeouts parsed = applyOverrides(overrides, Timeouts.DEFAULT, Timeouts.class);
     return overrides.findField("maximum_tick_gap_ms").isPresent()
         ? parsed
         : parsed.withMinimumTickGap();

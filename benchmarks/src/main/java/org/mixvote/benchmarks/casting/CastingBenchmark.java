@@ -1,5 +1,6 @@
 package org.mixvote.benchmarks.casting;
 
+import org.mixvote.election.manifest.CascadeSettings;
 import static org.mixvote.benchmarks.casting.CastingPhases.PEAK_RATE;
 
 import io.vertx.core.Vertx;
@@ -119,7 +120,7 @@ public final class CastingBenchmark implements AutoCloseable {
         new WorkloadElection(rollSize, true, 0, false, 0, questions),
         replicaCount,
         MIXER_COUNT,
-        Timeouts.DEFAULT);
+        Timeouts.DEFAULT, CascadeSettings.BASE);
   }
 
   private void runRemoteCluster(AddressBook addresses) throws IOException, InterruptedException {

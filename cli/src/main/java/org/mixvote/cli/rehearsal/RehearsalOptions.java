@@ -1,5 +1,6 @@
 package org.mixvote.cli.rehearsal;
 
+import org.mixvote.election.manifest.CascadeSettings;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -81,7 +82,8 @@ final class RehearsalOptions {
             workload.getElection(),
             replicaCount,
             mixerCount,
-            addresses == null ? sizing.computeTimeouts() : Timeouts.DEFAULT);
+            addresses == null ? sizing.computeTimeouts() : Timeouts.DEFAULT,
+ addresses == null ? sizing.computeCascadeSettings() : CascadeSettings.createDefault(sizing.rollSize(), mixerCount, /* isRehearsal= */ true));
     progress.reportStep("election id " + election.manifest().getElectionId());
     Duration stallTimeout = getStallTimeout(sizing);
     RehearsalReport report;

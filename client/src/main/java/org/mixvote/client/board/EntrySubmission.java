@@ -1,5 +1,6 @@
 package org.mixvote.client.board;
 
+import org.mixvote.election.entry.ShuffleMessage;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.Collections;
@@ -43,9 +44,11 @@ final class EntrySubmission {
   }
 
   private Receipt retrySubmission() throws IOException {
+    // A replica that holds a Shuffle defers its Overdue entry, so all get it at once.
+    Duration hedgeDelay = ShuffleMessage.isShuffle(entry) ? Duration.ZERO : HEDGE_DELAY;
     while (true) {
       try {
-        return replicas.callNext(HEDGE_DELAY, this::submitToReplica);
+        return replicas.callNext(hedgeDelay, this::submitToReplica);
       } catch (IOException exception) {
         if (result.isDone() || getRemainingTime().compareTo(HttpStatusException.RETRY_AFTER) < 0) {
           throw new IOException(

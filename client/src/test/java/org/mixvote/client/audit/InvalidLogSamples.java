@@ -1,5 +1,6 @@
 package org.mixvote.client.audit;
 
+import org.mixvote.election.entry.OverdueMessage;
 import static org.mixvote.client.audit.FalseProofSamples.flipBit;
 import static org.mixvote.client.audit.SampleElection.TALLY;
 import static org.mixvote.election.participant.TrusteeId.ofMixer;
@@ -47,6 +48,7 @@ final class InvalidLogSamples {
             listCastingSamples(),
             listCascadeSamples(),
             listCountSamples(),
+            TurnSamples.listInvalidSamples(),
             RuleSamples.listInvalidSamples())
         .flatMap(List::stream)
         .toList();
@@ -177,12 +179,10 @@ final class InvalidLogSamples {
             "entry.premature"),
         startLeased(
             "shuffle-after-expiry",
-            (run, _) -> {
-              long timeMs = run.driver.getSnapshot().clock().timeMs();
-              IntStream.range(0, 10)
-                  .forEach(index -> run.insertEntry(new Tick(timeMs + 3000L * index).toEntry()));
-            },
+            (run, _) -> IntStream.range(0, 3).forEach(index -> run.insertMessage(ofReplica(index), new OverdueMessage(0))),
             "entry.obsolete"),
+        startLeased("overdue-by-mixer", (run, _) -> run.insertMessage(ofMixer(1), new OverdueMessage(0)), "entry.unauthorized"),
+        startLeased("overdue-before-lease", (run, _) -> run.insertMessage(ofReplica(1), new OverdueMessage(1)), "entry.premature"),
         startLeased(
             "invalid-point-in-proof", InvalidLogSamples::signInvalidProofPoint, "entry.malformed"),
         startLeased(

@@ -1,5 +1,7 @@
 package org.mixvote.client.audit;
 
+import java.util.function.UnaryOperator;
+import org.mixvote.election.entry.ReadyMessage;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.mixvote.election.participant.TrusteeId.ofMixer;
 import static org.mixvote.election.participant.TrusteeId.ofReplica;
@@ -62,7 +64,7 @@ class SpecificationVectorsTest {
     run.writeArchive(archive);
     Vectors vectors = deriveVectors(run.getElectionId());
     Files.write(Path.of("target", "vectors.json"), Json.encodePretty(vectors));
-    assertThat(vectors.values().keySet()).filteredOn(name -> name.contains("of type")).hasSize(17);
+    assertThat(vectors.values().keySet()).filteredOn(name -> name.contains("of type")).hasSize(18);
   }
 
   private static void runElection(SampleElection run) {
@@ -74,6 +76,10 @@ class SpecificationVectorsTest {
     run.driver.castBallot(2, 1);
     run.driver.castBallot(1, 1);
     run.driver.closePolls();
+    run.trustees.acquireLease(ofMixer(0));
+    run.driver.expireLease();
+    run.driver.postMessage(ofMixer(0), new ReadyMessage(2, run.driver.getCascade().findKeepList(ofMixer(0)).orElseThrow()));
+    run.trustees.decideShuffle(run.trustees.createShuffle(UnaryOperator.identity()), true);
     run.finishDecryption();
     run.trustees.postAccusation(ofReplica(0), ofMixer(2), 0);
     run.trustees.certifyTally(TALLY);

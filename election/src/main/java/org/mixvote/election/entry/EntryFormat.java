@@ -29,6 +29,7 @@ final class EntryFormat {
   static final int PLAINTEXTS = 0x29;
   static final int AGGREGATE_SHARE = 0x2a;
   static final int ACCUSATION = 0x2b;
+  static final int OVERDUE = 0x2c;
 
   static final int HEADER_BYTE_COUNT = 2;
 
@@ -83,6 +84,7 @@ final class EntryFormat {
       case COMMITMENT -> TrusteeEntry.decode(reader, CommitmentMessage::decode);
       case READY -> TrusteeEntry.decode(reader, ReadyMessage::decode);
       case SHUFFLE -> TrusteeEntry.decode(reader, ShuffleMessage::decode);
+      case OVERDUE -> TrusteeEntry.decode(reader, OverdueMessage::decode);
       case VERDICT -> TrusteeEntry.decode(reader, VerdictMessage::decode);
       case DECRYPTION_SHARE -> TrusteeEntry.decode(reader, DecryptionShareMessage::decode);
       case RESULT -> TrusteeEntry.decode(reader, ResultMessage::decode);

@@ -11,6 +11,11 @@ import org.mixvote.tlog.blob.StoredBlob;
 public record ShuffleMessage(
     int attempt, Hash inputHash, StoredBlob output, StoredBlob reply, ShuffleProof proof)
     implements TrusteeMessage {
+  /** Tells whether {@code entry} has the type of a shuffle; it may still be malformed. */
+  public static boolean isShuffle(byte[] entry) {
+    return entry.length > 0 && entry[0] == EntryFormat.SHUFFLE;
+  }
+
   public Hash getOutputHash() {
     return output.reference().id();
   }

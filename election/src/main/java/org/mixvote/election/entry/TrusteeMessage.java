@@ -12,6 +12,7 @@ public sealed interface TrusteeMessage
         CommitmentMessage,
         ReadyMessage,
         ShuffleMessage,
+        OverdueMessage,
         VerdictMessage,
         DecryptionShareMessage,
         PlaintextsMessage,

@@ -13,8 +13,6 @@ import org.mixvote.election.json.Constraints;
  * @param isConfirmedKeyFinal whether a complaint leaves a confirmed key unchanged
  * @param outageThresholdMs the longest gap between ticks that is not an outage
  * @param suspensionWindowMs the uptime after an outage in which the closing time suspends the polls
- * @param leaseMarginMs the part of a lease that f Byzantine leaders can consume, by censoring and
- *     by advancing the clock
  * @param isFirstCounterRequired whether a plaintext counts only with the smallest valid counter
  * @param embargoTimeMs the first scheduled end of the embargo, or 0 without one
  */
@@ -23,7 +21,7 @@ public record ElectionRules(
     boolean isConfirmedKeyFinal,
     long outageThresholdMs,
     long suspensionWindowMs,
-    long leaseMarginMs,
+    CascadeRules cascade,
     boolean isFirstCounterRequired,
     long embargoTimeMs) {
   private static final long MINIMUM_OUTAGE_THRESHOLD_MS = 40_000;
@@ -50,7 +48,6 @@ public record ElectionRules(
   static ElectionRules from(ManifestDocument document) {
     Timeouts timeouts = document.timeouts();
     int faultCount = document.replicas().size() / 3;
-    long censorshipMs = (faultCount + 1L) * timeouts.censorshipTimeoutMs();
     RuleSettings settings = document.rules();
     if (settings == null) {
       return new ElectionRules(
@@ -58,7 +55,7 @@ public record ElectionRules(
           /* isConfirmedKeyFinal= */ false,
           /* outageThresholdMs= */ Long.MAX_VALUE,
           /* suspensionWindowMs= */ 0,
-          /* leaseMarginMs= */ censorshipMs + timeouts.clockSkewMs(),
+          CascadeRules.ofFirstVersion(timeouts, faultCount),
           /* isFirstCounterRequired= */ false,
           /* embargoTimeMs= */ 0);
     }
@@ -68,7 +65,7 @@ public record ElectionRules(
         /* isConfirmedKeyFinal= */ true,
         Math.max(MINIMUM_OUTAGE_THRESHOLD_MS, timeouts.computeCoalitionTickGapMs(faultCount)),
         settings.suspensionWindowMs(),
-        /* leaseMarginMs= */ censorshipMs + 2 * timeouts.clockSkewMs(),
+        CascadeRules.of(settings.cascade(), timeouts),
         /* isFirstCounterRequired= */ true,
         embargoTime == null ? 0 : embargoTime.toInstant().toEpochMilli());
   }

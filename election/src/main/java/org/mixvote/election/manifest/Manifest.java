@@ -161,7 +161,7 @@ public final class Manifest {
 
   /** Returns the duration of a trustee's first lease for {@code ballotCount} ballots. */
   public long computeLeaseDurationMs(int ballotCount) {
-    return getTimeouts().computeStepDurationMs(ballotCount) + rules.leaseMarginMs();
+    return rules.cascade().computeTurnMs(1, /* hasWaiver= */ false, ballotCount);
   }
 
   public int getRollSize() {

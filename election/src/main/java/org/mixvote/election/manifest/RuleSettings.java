@@ -17,7 +17,7 @@ import org.mixvote.common.MalformedDataException;
  * @param embargoTime if present, the time before which nothing is decrypted
  */
 public record RuleSettings(
-    OffsetDateTime keyDeadline, long suspensionWindowMs, @Nullable OffsetDateTime embargoTime) {
+    OffsetDateTime keyDeadline, long suspensionWindowMs, CascadeSettings cascade, @Nullable OffsetDateTime embargoTime) {
   public static final long DEFAULT_SUSPENSION_WINDOW_MS = Duration.ofMinutes(15).toMillis();
 
   private static final Duration DEFAULT_KEY_LEAD_TIME = Duration.ofDays(2);
@@ -26,10 +26,10 @@ public record RuleSettings(
     requireRange("suspension_window_ms", suspensionWindowMs, 1, Timeouts.MAXIMUM_MS);
   }
 
-  /** Returns the defaults of a binding election. */
+  /** Returns the defaults of a binding election, with {@link CascadeSettings#BASE}. */
   public static RuleSettings createDefault(OffsetDateTime openingTime) {
     return new RuleSettings(
-        openingTime.minus(DEFAULT_KEY_LEAD_TIME), DEFAULT_SUSPENSION_WINDOW_MS, null);
+        openingTime.minus(DEFAULT_KEY_LEAD_TIME), DEFAULT_SUSPENSION_WINDOW_MS, CascadeSettings.BASE, null);
   }
 
   /** Returns the defaults of a rehearsal, whose ceremony steps can time out from now on. */
@@ -41,15 +41,19 @@ public record RuleSettings(
   }
 
   public RuleSettings withKeyDeadline(OffsetDateTime value) {
-    return new RuleSettings(value, suspensionWindowMs, embargoTime);
+    return new RuleSettings(value, suspensionWindowMs, cascade, embargoTime);
   }
 
   public RuleSettings withSuspensionWindowMs(long value) {
-    return new RuleSettings(keyDeadline, value, embargoTime);
+    return new RuleSettings(keyDeadline, value, cascade, embargoTime);
   }
 
   public RuleSettings withEmbargoTime(OffsetDateTime value) {
-    return new RuleSettings(keyDeadline, suspensionWindowMs, value);
+    return new RuleSettings(keyDeadline, suspensionWindowMs, cascade, value);
+  }
+
+  public RuleSettings withCascade(CascadeSettings value) {
+    return new RuleSettings(keyDeadline, suspensionWindowMs, value, embargoTime);
   }
 
   /** Checks the constraints between these settings and the rest of {@code document}. */

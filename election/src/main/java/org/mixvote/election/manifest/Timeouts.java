@@ -11,9 +11,9 @@ import static org.mixvote.election.json.Constraints.requireRange;
  * @param tickIntervalMs the time between the ticks of an idle board
  * @param maximumTickGapMs the most that one interval between ticks adds to the board's uptime
  * @param ceremonyTimeoutMs how long a ceremony step waits for the others once it has its floor
- * @param leaseBaseMs the part of a lease that is independent of the ballot count
- * @param leaseMicrosecondsPerBallot the part of a lease that is proportional to the ballot count
- * @param graceMs the total time for which the cascade waits for absent mixers
+ * @param leaseBaseMs the constant part of the combination timeout, and of a version 1 lease
+ * @param leaseMicrosecondsPerBallot the part of a version 1 lease that is proportional to the ballot count; the combination timeout has half of it
+ * @param graceMs how long the cascade waits for an absent mixer
  */
 public record Timeouts(
     long roundTimeoutMs,
@@ -81,12 +81,12 @@ public record Timeouts(
    * the skew in both directions, and delay each of the two blocks until an honest leader's round.
    */
   long computeCoalitionTickGapMs(int faultCount) {
-    long longestRoundMs = Math.max(roundTimeoutMs, censorshipTimeoutMs);
-    return 2 * (clockSkewMs + tickIntervalMs + (faultCount + 1L) * longestRoundMs);
+    return 2 * (clockSkewMs + computeBlockGapMs(faultCount));
   }
 
-  long computeStepDurationMs(int ballotCount) {
-    return leaseBaseMs + Math.ceilDiv(leaseMicrosecondsPerBallot * ballotCount, 1000);
+  /** Returns a bound on the real time between blocks, if {@code faultCount} leaders delay one. */
+  public long computeBlockGapMs(int faultCount) {
+    return tickIntervalMs + (faultCount + 1L) * Math.max(roundTimeoutMs, censorshipTimeoutMs);
   }
 
   /** Returns how long a trustee waits for a shard's plaintexts before it tries the next replica. */

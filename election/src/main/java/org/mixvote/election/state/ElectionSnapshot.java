@@ -124,6 +124,19 @@ public record ElectionSnapshot(
     return Optional.ofNullable(commitments.get(trustee));
   }
 
+  /** Tells whether the commitment cut-off is ahead, or the committee needs more for its floor. */
+  public boolean admitsCommitments(Role role) {
+    long leadMs = manifest.getRules().cascade().commitmentLeadMs();
+    if (leadMs == 0 || clock.timeMs() < schedule.closingTimeMs() - leadMs) {
+      return true;
+    }
+    return commitments.values().stream()
+            .filter(review -> review.isAccepted() && review.getAuthor().role() == role)
+            .filter(review -> cascade.isEmpty() || !cascade.get().hasFailed(review.getAuthor()))
+            .count()
+        < manifest.getCommittee(role).shuffleFloor();
+  }
+
   /** Returns the only list that may be decrypted. Once present, it never changes. */
   public Optional<Hash> getSealedListHash() {
     return cascade.flatMap(Cascade::getSealedListHash);
@@ -168,7 +181,7 @@ public record ElectionSnapshot(
       return List.of();
     }
     if (!commitments.containsKey(trustee)) {
-      return BlobShape.ofCommitment(manifest.getRollSize());
+      return admitsCommitments(trustee.role()) ? BlobShape.ofCommitment(manifest.getRollSize()) : List.of();
     }
     if (findReadyAttempt(trustee).isPresent()) {
       return BlobShape.ofReady(manifest.getRollSize());

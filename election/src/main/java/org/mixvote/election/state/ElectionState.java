@@ -1,5 +1,8 @@
 package org.mixvote.election.state;
 
+import org.mixvote.election.entry.ShuffleMessage;
+import org.mixvote.election.state.cascade.Cascade;
+import org.mixvote.election.state.cascade.Lease;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
@@ -123,6 +126,18 @@ public final class ElectionState {
   /** Starts a tentative extension of the log, in constant time. */
   public synchronized Speculation beginSpeculation() {
     return new Speculation(this, verifier, createSpeculativeFold());
+  }
+
+  /** Returns the live lease if {@code entry} is a {@code Shuffle} that can be logged under it. */
+  public Optional<Lease> findLeaseOfShuffle(byte[] entry) {
+    if (!ShuffleMessage.isShuffle(entry)) {
+      return Optional.empty();
+    }
+    DecodedEntry decoded = verifier.verifyEntries(List.of(entry), snapshot).getFirst();
+    synchronized (this) {
+      boolean isAdmissible = createSpeculativeFold().tryApply(decoded).isEmpty();
+      return snapshot.cascade().flatMap(Cascade::getLease).filter(_ -> isAdmissible);
+    }
   }
 
   /**

@@ -1,5 +1,6 @@
 package org.mixvote.election.state;
 
+import org.mixvote.election.entry.OverdueMessage;
 import static org.mixvote.election.state.rejection.RejectedEntryException.rejectIf;
 import static org.mixvote.election.state.rejection.RejectionCode.DUPLICATE;
 import static org.mixvote.election.state.rejection.RejectionCode.INVALID_CONTENT;
@@ -225,6 +226,8 @@ final class Fold {
         BlobShape.requireShapes(message, BlobShape.ofShuffle(turnout.voterCount()));
         cascade = Optional.of(current.withShuffle(entry.withMessage(message)));
       }
+      case OverdueMessage(int leaseNumber) ->
+          cascade = Optional.of(requireCascade().withOverdue(author, leaseNumber, clock));
       case DecryptionShareMessage message ->
           count = openDecryption().addShare(entry.withMessage(message));
       case PlaintextsMessage message ->
@@ -258,6 +261,10 @@ final class Fold {
         commitments.containsKey(entry.author()),
         DUPLICATE,
         () -> entry.author() + " has already posted a commitment");
+    rejectIf(
+        !toSnapshot().admitsCommitments(entry.author().role()),
+        PREMATURE,
+        () -> "commitments have ended, unless the close is postponed or the shuffle floor needs more");
     BlobShape.requireShapes(entry.message(), BlobShape.ofCommitment(manifest.getRollSize()));
     putCommitment(Review.createPending(VerdictSubject.COMMITMENT, entry));
   }

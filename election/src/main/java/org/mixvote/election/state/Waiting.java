@@ -97,11 +97,11 @@ public record Waiting(List<TrusteeId> trustees, long sinceTimeMs, String nextSte
       return new Waiting(
           List.of(lease.holder()),
           sinceTimeMs,
-          "%s shuffles; the lease of its attempt %s expires in %s ms"
+          "%s shuffles; the lease of its attempt %s is overdue in %s ms"
               .formatted(
                   lease.holder(),
                   lease.attempt(),
-                  lease.expiryUptimeMs() - snapshot.clock().uptimeMs()));
+                  Math.max(0, lease.expiryUptimeMs() - snapshot.clock().uptimeMs())));
     }
     if (cascade.getPendingShuffle().isPresent()) {
       Review<ShuffleMessage> review = cascade.getPendingShuffle().orElseThrow();
@@ -117,19 +117,20 @@ public record Waiting(List<TrusteeId> trustees, long sinceTimeMs, String nextSte
 
   private static Waiting describeIdleCascade(ElectionSnapshot snapshot, Cascade cascade) {
     boolean needsReplicas = cascade.needsReplicaShuffle();
+    List<TrusteeId> absentTrustees = selectTrustees(
+            snapshot,
+            trustee ->
+                (trustee.isMixer() || needsReplicas)
+                    && cascade.getStatus(trustee) == CascadeStatus.ABSENT);
+    long graceMs = absentTrustees.stream().filter(TrusteeId::isMixer).mapToLong(cascade::getRemainingGraceMs).max().orElse(0);
     String condition =
-        cascade.getRemainingGraceMs() > 0
-            ? "absent mixers have %s ms of grace left".formatted(cascade.getRemainingGraceMs())
+        graceMs > 0
+            ? "absent mixers have %s ms of grace left".formatted(graceMs)
             : "the seal needs the shuffles of %s mixers and %s replicas"
                 .formatted(
                     snapshot.manifest().getCommittee(Role.MIXER).shuffleFloor(),
                     snapshot.manifest().getCommittee(Role.REPLICA).shuffleFloor());
-    return new Waiting(
-        selectTrustees(
-            snapshot,
-            trustee ->
-                (trustee.isMixer() || needsReplicas)
-                    && cascade.getStatus(trustee) == CascadeStatus.ABSENT),
+    return new Waiting(absentTrustees,
         cascade.getStepStartTimeMs(),
         "the first awaited trustee to be ready gets the lease; " + condition);
   }

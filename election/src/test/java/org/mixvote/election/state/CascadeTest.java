@@ -75,13 +75,12 @@ class CascadeTest {
   }
 
   @Test
-  void loggedShuffleStopsBothClocksUntilItsVerdict() {
+  void loggedShuffleNeverExpiresBeforeItsVerdict() {
     driver.postReady(ofMixer(0));
     driver.postReady(ofMixer(1));
     Review<ShuffleMessage> review = driver.postShuffle();
     driver.advanceUptime(10 * LEASE_MS);
     assertThat(driver.getCascade().getLease()).isEmpty();
-    assertThat(driver.getCascade().getRemainingGraceMs()).isEqualTo(GRACE_MS);
     assertThat(driver.getCascade().predictNextHolder()).contains(ofMixer(1));
     assertThat(driver.getSnapshot().getWaiting().trustees()).isEqualTo(REPLICAS);
     assertThat(driver.getSnapshot().getWaiting().sinceTimeMs()).isEqualTo(review.entry().timeMs());
@@ -108,22 +107,6 @@ class CascadeTest {
   }
 
   @Test
-  void leaseExpiresOnUptimeAndSendsTheHolderToTheBack() {
-    MIXERS.subList(0, 3).forEach(driver::postReady);
-    ShuffleMessage late = PLACEHOLDERS.createShuffle(driver.getLease(), BALLOT_COUNT);
-    driver.appendTick(driver.getSnapshot().clock().timeMs() + 100 * LEASE_MS);
-    driver.advanceUptime(LEASE_MS - MANIFEST.getTimeouts().maximumTickGapMs() - 1);
-    assertThat(driver.findRejection(ofMixer(0), late)).isEmpty();
-    assertThat(driver.getSnapshot().getWaiting().nextStep()).endsWith("expires in 1 ms");
-    driver.advanceUptime(1);
-    assertThat(driver.findRejection(ofMixer(0), late)).contains(OBSOLETE);
-    driver.postReady(ofMixer(0));
-    driver.decideReview(driver.postShuffle(), true);
-    assertThat(driver.getLease().holder()).isEqualTo(ofMixer(2));
-    assertThat(driver.getCascade().getRemainingGraceMs()).isEqualTo(GRACE_MS);
-  }
-
-  @Test
   void readyIsValidOncePerAttemptWithOneKeepList() {
     TrusteeId mixer = ofMixer(0);
     assertThat(driver.findRejection(mixer, PLACEHOLDERS.createReady(mixer, 2))).contains(PREMATURE);
@@ -138,15 +121,13 @@ class CascadeTest {
 
   @Test
   void belowTheFloorAttemptsContinueWithCappedDurationAndCount() {
-    List<Long> durationFactors = new ArrayList<>();
+    List<Long> durationsSeconds = new ArrayList<>();
     while (driver.getSnapshot().findReadyAttempt(ofMixer(0)).isPresent()) {
       driver.postReady(ofMixer(0));
-      durationFactors.add(
-          (driver.getLease().expiryUptimeMs() - driver.getSnapshot().clock().uptimeMs())
-              / LEASE_MS);
+      durationsSeconds.add(driver.getLease().durationMs() / 1000);
       driver.expireLease();
     }
-    assertThat(durationFactors).hasSize(100).startsWith(1L, 2L, 4L, 8L, 16L, 16L).endsWith(16L);
+    assertThat(durationsSeconds).hasSize(100).startsWith(13L, 19L, 38L, 76L, 152L, 304L, 608L, 608L).endsWith(608L);
   }
 
   @Test
@@ -198,18 +179,6 @@ class CascadeTest {
                 .getCascade()
                 .getGeneration(ofMixer(4), PlaceholderMessages.hashName("third list")))
         .isEqualTo(2);
-  }
-
-  @Test
-  void graceIsSharedAndNeverResets() {
-    driver.postReady(ofReplica(0));
-    driver.advanceUptime(GRACE_MS - 1);
-    driver.completeSteps(MIXERS.subList(0, 3));
-    assertThat(driver.getCascade().getLease()).isEmpty();
-    assertThat(driver.getSnapshot().getWaiting().trustees())
-        .containsExactly(ofMixer(3), ofMixer(4));
-    driver.advanceUptime(1);
-    assertThat(driver.getLease().holder()).isEqualTo(ofReplica(0));
   }
 
   @Test

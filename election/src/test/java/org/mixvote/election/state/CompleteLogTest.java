@@ -49,7 +49,7 @@ class CompleteLogTest {
   void everyEntryTypeRoundTrips() {
     List<byte[]> entries =
         LOG.stream().filter(entry -> entry[0] >= LogEntries.FIRST_APPLICATION_TYPE).toList();
-    assertThat(entries.stream().map(entry -> entry[0]).distinct()).hasSize(16);
+    assertThat(entries.stream().map(entry -> entry[0]).distinct()).hasSize(17);
     entries.forEach(entry -> assertThat(ElectionEntry.fromEntry(entry).toEntry()).isEqualTo(entry));
   }
 

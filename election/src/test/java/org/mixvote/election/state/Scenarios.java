@@ -1,5 +1,6 @@
 package org.mixvote.election.state;
 
+import org.mixvote.election.manifest.CascadeSettings;
 import java.util.List;
 import java.util.function.UnaryOperator;
 import org.mixvote.election.manifest.Manifest;
@@ -23,15 +24,12 @@ final class Scenarios {
   static final List<TrusteeId> REPLICAS = MANIFEST.getCommittee(Role.REPLICA).getMembers();
 
   private static final List<byte[]> OPEN_LOG;
-  private static final List<byte[]> CLOSED_LOG;
+  private static final List<byte[]> CLOSED_LOG = createClosedLog(ELECTION);
 
   static {
     ElectionDriver driver = new ElectionDriver(ELECTION);
     driver.openPolls();
     OPEN_LOG = driver.getLog();
-    MANIFEST.getTrustees().forEach(trustee -> driver.decideCommitment(trustee, true));
-    castAndClose(driver);
-    CLOSED_LOG = driver.getLog();
   }
 
   private Scenarios() {}
@@ -39,7 +37,20 @@ final class Scenarios {
   /** Returns an election with the same keys and roll as {@link #ELECTION}. */
   static TestElection createElection(UnaryOperator<ManifestBuilder> settings) {
     return new TestElection(
-        7, 5, ROLL_SIZE, builder -> settings.apply(builder.setMinimumBallotCount(BALLOT_COUNT)));
+        7, 5, ROLL_SIZE, builder -> settings.apply(applySettings(builder)));
+  }
+
+  static ManifestBuilder applySettings(ManifestBuilder builder) {
+    return builder.setMinimumBallotCount(BALLOT_COUNT).setRuleSettings(TestElection.RULE_SETTINGS.withCascade(CascadeSettings.BASE));
+  }
+
+  /** Returns a log that ends with the close, and in which every commitment is accepted. */
+  static List<byte[]> createClosedLog(TestElection election) {
+    ElectionDriver driver = new ElectionDriver(election);
+    driver.openPolls();
+    election.getManifest().getTrustees().forEach(trustee -> driver.decideCommitment(trustee, true));
+    castAndClose(driver);
+    return driver.getLog();
   }
 
   /** Polls are open; there is no ballot and no commitment. */

@@ -1,5 +1,6 @@
 package org.mixvote.election.testing;
 
+import org.mixvote.election.entry.OverdueMessage;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
@@ -199,8 +200,15 @@ public final class ElectionDriver {
     return getCascade().getPendingShuffle().orElseThrow();
   }
 
+  /** Lets the turn of the live lease elapse, and posts the entries that then end it. */
   public void expireLease() {
-    advanceUptime(getLease().expiryUptimeMs() - getSnapshot().clock().uptimeMs());
+    Lease lease = getLease();
+    advanceUptime(lease.expiryUptimeMs() - getSnapshot().clock().uptimeMs());
+    if (!manifest.getRules().cascade().expiresByTick()) {
+      for (int index = 0; index < manifest.getLogIdentity().getQuorumSize(); index++) {
+        postMessage(TrusteeId.ofReplica(index), new OverdueMessage(lease.number()));
+      }
+    }
   }
 
   /** Runs an accepted placeholder step for each of {@code trustees}; no other may be ready. */

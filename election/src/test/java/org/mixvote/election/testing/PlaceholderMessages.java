@@ -63,6 +63,10 @@ public final class PlaceholderMessages {
     return new ReadyMessage(attempt, createRollSizedBlob(author, RecordLayout.KEEP_LIST));
   }
 
+  public ReadyMessage createWaiver(TrusteeId author) {
+    return new ReadyMessage(true, 1, createReady(author, 1).keepList());
+  }
+
   public ShuffleMessage createShuffle(Lease lease, int ballotCount) {
     return createShuffle(
         lease, ballotCount, hashName(lease.holder() + " shuffles " + lease.inputHash()));

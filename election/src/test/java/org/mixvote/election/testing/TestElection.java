@@ -1,5 +1,6 @@
 package org.mixvote.election.testing;
 
+import org.mixvote.election.manifest.CascadeSettings;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.time.OffsetDateTime;
@@ -59,11 +60,11 @@ public final class TestElection {
       OffsetDateTime.parse("2030-06-02T06:00:00+02:00");
   public static final OffsetDateTime CLOSING_TIME = OPENING_TIME.plusHours(14);
 
-  /** The key deadline precedes every test's clock, and one tick can cross the suspension window. */
+  /** The key deadline precedes every test's clock, one tick can cross the suspension window, and no turn elapses in real time on a loaded machine. */
   public static final RuleSettings RULE_SETTINGS =
       RuleSettings.createDefault(OPENING_TIME)
           .withKeyDeadline(OffsetDateTime.parse("1970-01-01T00:00:00Z"))
-          .withSuspensionWindowMs(5000);
+          .withSuspensionWindowMs(5000).withCascade(CascadeSettings.BASE.scaleTimes(20));
 
   private static final Hash NONCE = Hash.compute("test nonce".getBytes(UTF_8));
   private static final int REGISTRAR_COUNT = 2;

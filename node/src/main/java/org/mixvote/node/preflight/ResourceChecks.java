@@ -56,7 +56,7 @@ record ResourceChecks(Role role, int rollSize, int trusteeCount) {
             step.toMillis() / 1e3,
             sampleSize,
             lease.toMillis() / 1e3),
-        "aim for half a lease: stop other programs, add cores, or ask the officials for a longer lease_microseconds_per_ballot");
+        "aim for half a lease: stop other programs, add cores, or ask the officials for a longer first_turn_ms");
   }
 
   private long estimateDiskByteCount() {

@@ -1,5 +1,6 @@
 package org.mixvote.rehearsal.cluster;
 
+import org.mixvote.election.manifest.CascadeSettings;
 import com.sun.management.OperatingSystemMXBean;
 import java.lang.management.ManagementFactory;
 import java.time.Duration;
@@ -26,6 +27,9 @@ public record ClusterSizing(
 
   /** Eight times the CPU time in which one trustee verifies one ballot of a shuffle. */
   private static final long VERIFICATION_BUDGET_MICROSECONDS = 80;
+
+  /** The CPU time that a node may use during the first step to load and compile its code. */
+  private static final long COLD_STEP_BUDGET_MS = 1000;
 
   /** Above this size a node runs long enough for the default compiler settings to pay off. */
   private static final int MAXIMUM_SHORT_RUN_ROLL_SIZE = 50_000;
@@ -95,8 +99,7 @@ public record ClusterSizing(
   /** Returns timeouts under which no honest node expires merely for want of a core. */
   public Timeouts computeTimeouts() {
     long factor = Math.max(2, Math.ceilDiv(getNodeCount(), 4 * coreCount));
-    long microsecondsPerBallot =
-        VERIFICATION_BUDGET_MICROSECONDS * Math.ceilDiv(getNodeCount(), coreCount);
+    long microsecondsPerBallot = computeMicrosecondsPerBallot();
     return new Timeouts(
             /* roundTimeoutMs= */ Timeouts.DEFAULT.roundTimeoutMs()
                 * (coreCount >= getNodeCount() ? 1 : factor),
@@ -107,8 +110,15 @@ public record ClusterSizing(
             /* ceremonyTimeoutMs= */ 10_000 * factor,
             /* leaseBaseMs= */ 2500 * factor,
             /* leaseMicrosecondsPerBallot= */ microsecondsPerBallot,
-            /* graceMs= */ 5000 * factor + rollSize * microsecondsPerBallot / 4000)
+            /* graceMs= */ Math.round(Timeouts.DEFAULT.graceMs() * computeTurnFactor()))
         .withMinimumTickGap();
+  }
+
+  /** Returns the default cascade times, lengthened if an honest step could exceed a first turn. */
+  public CascadeSettings computeCascadeSettings() {
+    // The factor already accounts for the roll size.
+    return CascadeSettings.createDefault(/* rollSize= */ 1, mixerCount, /* isRehearsal= */ true)
+        .scaleTimes(computeTurnFactor());
   }
 
   /** Returns a time that outlasts every lease and grace period of a working election. */
@@ -120,6 +130,15 @@ public record ClusterSizing(
             + 3 * timeouts.censorshipTimeoutMs()
             + 2 * timeouts.clockSkewMs();
     return Duration.ofMillis(8 * leaseMs);
+  }
+
+  private double computeTurnFactor() {
+    long stepMs = COLD_STEP_BUDGET_MS * getNodeCount() / coreCount + rollSize * computeMicrosecondsPerBallot() / 1000;
+    return Math.max(1, (double) stepMs / CascadeSettings.BASE.firstTurnMs());
+  }
+
+  private long computeMicrosecondsPerBallot() {
+    return VERIFICATION_BUDGET_MICROSECONDS * Math.ceilDiv(getNodeCount(), coreCount);
   }
 
   private long computeHeapByteCount(TrusteeId node) {

@@ -1,5 +1,6 @@
 package org.mixvote.rehearsal.setup;
 
+import org.mixvote.election.manifest.CascadeSettings;
 import java.time.Duration;
 import java.time.OffsetDateTime;
 import java.time.ZoneOffset;
@@ -43,14 +44,14 @@ public record RehearsalElection(
 
   /** Generates all keys and takes the steps of the officials and of each registrar. */
   public static RehearsalElection create(
-      WorkloadElection election, int replicaCount, int mixerCount, Timeouts timeouts) {
+      WorkloadElection election, int replicaCount, int mixerCount, Timeouts timeouts, CascadeSettings cascade) {
     return create(
         LocalizedText.ofEnglish("Rehearsal"),
         election.questions().stream()
             .map(question -> Question.of(question.id(), question.choices()))
             .toList(),
         election.rollSize(),
-        createRules(election.revotingAllowed(), election.revoteIntervalMs(), timeouts),
+        createRules(election.revotingAllowed(), election.revoteIntervalMs(), timeouts, cascade),
         replicaCount,
         mixerCount);
   }
@@ -96,7 +97,7 @@ public record RehearsalElection(
   }
 
   public static ElectionDraft.Rules createRules(
-      boolean revotingAllowed, long revoteIntervalMs, Timeouts timeouts) {
+      boolean revotingAllowed, long revoteIntervalMs, Timeouts timeouts, CascadeSettings cascade) {
     OffsetDateTime openingTime =
         OffsetDateTime.now(ZoneOffset.UTC).truncatedTo(ChronoUnit.SECONDS).plus(SCHEDULE_OFFSET);
     return new ElectionDraft.Rules(
@@ -107,7 +108,7 @@ public record RehearsalElection(
         ManifestBuilder.DEFAULT_MINIMUM_BALLOT_COUNT,
         /* rehearsal= */ true,
         timeouts,
-        RuleSettings.createForRehearsal(openingTime).withSuspensionWindowMs(SUSPENSION_WINDOW_MS));
+        RuleSettings.createForRehearsal(openingTime).withSuspensionWindowMs(SUSPENSION_WINDOW_MS).withCascade(cascade));
   }
 
   private static List<KeyFile> generateKeys(Role role, int count) {

@@ -1,5 +1,7 @@
 package org.mixvote.replica.admission;
 
+import java.util.concurrent.atomic.AtomicInteger;
+import org.mixvote.election.state.cascade.Lease;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -24,6 +26,7 @@ public final class EntryAdmission {
   private final Board board;
   private final ElectionState state;
   private final Executor executor;
+  private final AtomicInteger completedLeaseNumber = new AtomicInteger(-1);
 
   /** Creates an admission that handles the board's rejections on {@code executor}. */
   public EntryAdmission(Board board, ElectionState state, Executor executor) {
@@ -42,14 +45,26 @@ public final class EntryAdmission {
         .map(CompletableFuture::completedFuture)
         .orElseGet(
             () ->
-                submitUnlessRejected(
-                    entry, Optional.ofNullable(state.preverify(List.of(bytes)).get(0))))
+verifyAndSubmit(entry, bytes))
         .thenApply(
             admission ->
                 switch (admission) {
                   case Admission.Accepted accepted -> accepted.logIndex();
                   case Admission.Rejected rejected -> throw rejected.toException(Map.of());
                 });
+  }
+
+  /** Tells whether an admissible {@code Shuffle} for {@code lease} was submitted to this replica. */
+  public boolean hasShuffle(Lease lease) {
+    return completedLeaseNumber.get() == lease.number();
+  }
+
+  private CompletableFuture<Admission> verifyAndSubmit(Entry entry, byte[] bytes) {
+    Optional<Rejection> rejection = Optional.ofNullable(state.preverify(List.of(bytes)).get(0));
+    if (rejection.isEmpty()) {
+      state.findLeaseOfShuffle(bytes).ifPresent(lease -> completedLeaseNumber.accumulateAndGet(lease.number(), Math::max));
+    }
+    return submitUnlessRejected(entry, rejection);
   }
 
   Optional<Admission> findLoggedEntry(Entry entry) {

@@ -1,5 +1,6 @@
 package org.mixvote.replica.api;
 
+import org.mixvote.election.state.cascade.Lease;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
@@ -106,6 +107,11 @@ public final class ReplicaApi implements AutoCloseable {
     for (String kind : values.get().keySet()) {
       addCounter(name + "." + kind, () -> values.get().getOrDefault(kind, 0L));
     }
+  }
+
+  /** See {@link EntryAdmission#hasShuffle}. */
+  public boolean hasShuffle(Lease lease) {
+    return entryAdmission.hasShuffle(lease);
   }
 
   /** Submits an entry of the local trustee. The future fails unless the entry is logged. */

@@ -1,5 +1,6 @@
 package org.mixvote.replica.duty;
 
+import java.util.function.Predicate;
 import java.io.IOException;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -30,6 +31,7 @@ public final class LocalBoard implements TrusteeBoard {
   private final NodeReader log;
   private final ReplicaBlobs data;
   private final Function<byte[], CompletableFuture<?>> submitter;
+  private final Predicate<Lease> hasShuffle;
 
   /** Creates a board whose {@code submitter} admits an entry and fails unless it is logged. */
   public LocalBoard(
@@ -38,13 +40,23 @@ public final class LocalBoard implements TrusteeBoard {
       CertifiedViews views,
       NodeReader log,
       ReplicaBlobs data,
-      Function<byte[], CompletableFuture<?>> submitter) {
+      Function<byte[], CompletableFuture<?>> submitter, Predicate<Lease> hasShuffle) {
     this.manifest = manifest;
     this.key = key;
     this.views = views;
     this.log = log;
     this.data = data;
     this.submitter = submitter;
+    this.hasShuffle = hasShuffle;
+  }
+
+  Manifest getManifest() {
+    return manifest;
+  }
+
+  /** Tells whether this replica has received an admissible {@code Shuffle} for {@code lease}. */
+  boolean hasShuffle(Lease lease) {
+    return hasShuffle.test(lease);
   }
 
   @Override

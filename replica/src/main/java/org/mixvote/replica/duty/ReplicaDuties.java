@@ -62,6 +62,8 @@ public final class ReplicaDuties implements AutoCloseable {
         new VerdictDuty(context, VerdictSubject.COMMITMENT),
         "shuffle-verdicts",
         new VerdictDuty(context, VerdictSubject.SHUFFLE),
+        "overdue",
+        new OverdueDuty(context, board),
         "combination",
         new CombinationDuty(context, receivedShares),
         "accusations",

@@ -51,7 +51,7 @@ final class InMemoryBoard {
         views,
         this::readNode,
         new TrusteeBlobs(trustee),
-        this::submitEntry);
+        this::submitEntry, /* hasShuffle= */ _ -> false);
   }
 
   ElectionSnapshot getSnapshot() {

@@ -40,44 +40,48 @@ final class CascadeModel {
   private final Set<Trustee> readyTrustees = new HashSet<>();
   private final Map<Trustee, Integer> expiryCounts = new HashMap<>();
   private final Map<String, Set<Trustee>> replicasByVerdict = new HashMap<>();
+  private final Map<Trustee, Long> expiryTimesMs = new HashMap<>();
+  private final Map<Trustee, Boolean> waivers = new HashMap<>();
+  private final Set<Trustee> overdueAuthors = new HashSet<>();
+  private final boolean isVersion1;
   private @Nullable Trustee holder;
   private boolean underReview;
+  private int leaseCount;
+  private long uptimeSinceCloseMs;
+
+  // Only version 1 has a shared grace, and leases that ticks expire.
+  private long idleMs;
   private long remainingLeaseMs;
-  private long remainingGraceMs;
   private long leaseDurationMs;
 
   CascadeModel(Archive archive, Violations violations) {
     this.archive = archive;
     this.violations = violations;
+    isVersion1 = archive.manifest.required("format_version").asInt() == 1;
     queue = archive.listTrustees(Trustee.MIXER, Trustee.REPLICA);
   }
 
   void startCascade(String inputHash, int ballotCount) {
     currentListHash = inputHash;
-    remainingGraceMs = archive.getTimeout("grace_ms");
     leaseDurationMs =
         archive.getTimeout("lease_base_ms")
             + Math.ceilDiv(ballotCount * archive.getTimeout("lease_microseconds_per_ballot"), 1000)
-            + archive.rules.leaseMarginMs();
+            + (archive.getFaultLimit() + 1L) * archive.getTimeout("censorship_timeout_ms") + archive.getTimeout("clock_skew_ms");
   }
 
   void advanceUptime(long elapsedMs) {
-    if (holder == null) {
-      remainingGraceMs -= underReview ? 0 : elapsedMs;
-      return;
-    }
+    uptimeSinceCloseMs += elapsedMs;
+    idleMs += holder == null && !underReview ? elapsedMs : 0;
     remainingLeaseMs -= elapsedMs;
-    if (remainingLeaseMs <= 0) {
-      expiryCounts.merge(holder, 1, Integer::sum);
-      queue.remove(holder);
-      queue.add(holder);
-      holder = null;
+    if (isVersion1 && holder != null && remainingLeaseMs <= 0) {
+      expireLease(holder);
     }
   }
 
   void applyEntry(Entry entry) {
     switch (entry.getType()) {
-      case Entry.READY -> readyTrustees.add(entry.getAuthor());
+      case Entry.READY -> applyReady(entry);
+      case Entry.OVERDUE -> applyOverdue(entry);
       case Entry.SHUFFLE -> applyShuffle(entry);
       case Entry.VERDICT -> applyVerdict(entry);
       default -> {}
@@ -98,6 +102,38 @@ final class CascadeModel {
                 replicasByVerdict
                     .getOrDefault(decision.getKey() + !decision.getValue(), Set.of())
                     .contains(replica));
+  }
+
+  private void applyReady(Entry entry) {
+    Trustee author = entry.getAuthor();
+    readyTrustees.add(author);
+    boolean hasWaiver = entry.openBody().readInteger(1) == 1 || isLate(author);
+    if (waivers.putIfAbsent(author, hasWaiver) == null && hasWaiver) {
+      moveToBack(author);
+    }
+  }
+
+  private void applyOverdue(Entry entry) {
+    if (holder != null
+        && entry.getAuthor().role().equals(Trustee.REPLICA)
+        && entry.openBody().readInteger(4) == leaseCount - 1) {
+      overdueAuthors.add(entry.getAuthor());
+      if (overdueAuthors.size() > 2 * archive.getFaultLimit()) {
+        expireLease(holder);
+      }
+    }
+  }
+
+  private void expireLease(Trustee trustee) {
+    expiryCounts.merge(trustee, 1, Integer::sum);
+    expiryTimesMs.put(trustee, uptimeSinceCloseMs);
+    moveToBack(trustee);
+    holder = null;
+  }
+
+  private void moveToBack(Trustee trustee) {
+    queue.remove(trustee);
+    queue.add(trustee);
   }
 
   private void applyShuffle(Entry entry) {
@@ -147,13 +183,15 @@ final class CascadeModel {
       return;
     }
     boolean needsReplica =
-        !hasFloor(Trustee.REPLICA) && missingMixers.stream().anyMatch(this::isDispensable);
+        !hasFloor(Trustee.REPLICA) && (isVersion1 ? missingMixers.stream().anyMatch(this::isDispensable) : missingMixers.stream().allMatch(this::isDispensable));
     holder =
         findReadyTrustee(Trustee.MIXER)
             .or(() -> findReadyTrustee(Trustee.REPLICA).filter(_ -> needsReplica))
             .orElse(null);
     if (holder != null) {
       readyTrustees.remove(holder);
+      overdueAuthors.clear();
+      leaseCount++;
       remainingLeaseMs = leaseDurationMs << Math.min(getAttempt(holder) - 1, 4);
       leaseLogSizes.putIfAbsent(new Lease(holder, currentListHash), logSize);
     }
@@ -167,12 +205,21 @@ final class CascadeModel {
   }
 
   private boolean isDispensable(Trustee mixer) {
-    return isIneligible(mixer) || (!readyTrustees.contains(mixer) && remainingGraceMs <= 0);
+    long awaitedMs = isVersion1 ? idleMs : uptimeSinceCloseMs - expiryTimesMs.getOrDefault(mixer, 0L);
+    return isIneligible(mixer) || (!readyTrustees.contains(mixer) && awaitedMs >= archive.getTimeout("grace_ms"));
   }
 
   private boolean isIneligible(Trustee trustee) {
+    int turn = getAttempt(trustee) + (waivers.getOrDefault(trustee, isLate(trustee)) ? 1 : 0);
+    boolean isPastDeadline = !isVersion1 && trustee.role().equals(Trustee.MIXER)
+        && uptimeSinceCloseMs > archive.manifest.requiredAt("/rules/cascade/deadline_ms").asLong();
     return excludedTrustees.contains(trustee)
-        || getAttempt(trustee) > (hasFloor(trustee.role()) ? 2 : MAXIMUM_ATTEMPT);
+        || getAttempt(trustee) > MAXIMUM_ATTEMPT
+        || (hasFloor(trustee.role()) && turn > (isPastDeadline ? 1 : 2));
+  }
+
+  private boolean isLate(Trustee trustee) {
+    return !isVersion1 && trustee.role().equals(Trustee.MIXER) && uptimeSinceCloseMs > archive.getTimeout("grace_ms");
   }
 
   private boolean hasFloor(String role) {

@@ -33,6 +33,7 @@ import org.mixvote.rehearsal.cluster.ClusterDirectory;
  * @param expiredLeaseCount if present, exactly how many leases expired
  * @param maximumLeaseOverrunMs if present, how much longer than its duration an expired first lease
  *     may last
+ * @param maximumExpiredLeaseTotalMs if present, the most that all expired leases may last together
  * @param casting what voters must have experienced while they cast
  */
 record Expectations(
@@ -43,6 +44,7 @@ record Expectations(
     Set<String> awaitedNodes,
     Optional<Integer> expiredLeaseCount,
     Optional<Integer> maximumLeaseOverrunMs,
+    Optional<Integer> maximumExpiredLeaseTotalMs,
     Optional<Integer> refusedCastCount,
     CastingExpectations casting) {
   private static final int MAXIMUM_NODE_COUNT =
@@ -58,6 +60,7 @@ record Expectations(
             "awaited_nodes",
             "expired_lease_count",
             "maximum_lease_overrun_ms",
+            "maximum_expired_lease_total_ms",
             "refused_cast_count",
             "refusal_seconds",
             "maximum_receipt_gap_ms"));
@@ -69,6 +72,7 @@ record Expectations(
         parseNodes(expected, "awaited_nodes"),
         findInteger(expected, "expired_lease_count"),
         findInteger(expected, "maximum_lease_overrun_ms"),
+        findInteger(expected, "maximum_expired_lease_total_ms"),
         findInteger(expected, "refused_cast_count"),
         CastingExpectations.parseExpectations(expected));
   }
@@ -132,6 +136,7 @@ record Expectations(
                 .count();
     return Stream.of(
             maximumLeaseOverrunMs.flatMap(limitMs -> findLeaseOverrun(snapshot, limitMs)),
+            maximumExpiredLeaseTotalMs.flatMap(limitMs -> findExcessStallTime(snapshot, limitMs)),
             expiredLeaseCount.flatMap(
                 expected -> findMismatch("expired_lease_count", expiryCount, expected)),
             findMismatch(
@@ -159,6 +164,14 @@ record Expectations(
         .filter(elapsedMs -> elapsedMs > durationMs + limitMs)
         .findFirst()
         .map(elapsedMs -> "a lease of %s ms expired after %s ms".formatted(durationMs, elapsedMs));
+  }
+
+  private static Optional<String> findExcessStallTime(ElectionSnapshot snapshot, int limitMs) {
+    long totalMs = snapshot.cascade().orElseThrow().getLeaseHistory().stream()
+        .filter(LeaseRecord::hasExpired)
+        .mapToLong(step -> step.endTimeMs().orElseThrow() - step.lease().startTimeMs()).sum();
+    return totalMs <= limitMs ? Optional.empty()
+        : Optional.of("expired leases lasted %s ms, expected at most %s".formatted(totalMs, limitMs));
   }
 
   private static Optional<Integer> findInteger(Document expected, String key) {

@@ -1,5 +1,7 @@
 package org.mixvote.trustee.board;
 
+import java.util.concurrent.TimeUnit;
+import java.time.Duration;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 import org.mixvote.common.Hash;
@@ -23,6 +25,19 @@ public final class ViewFeed {
   /** Returns the leaf hash of the log's entry 0. Requires a published view. */
   public Hash getFirstEntryHash() {
     return findNewestView().orElseThrow().snapshot().getFirstEntryHash();
+  }
+
+  /** Tells whether a view of more than {@code knownLogSize} entries arrives within the timeout. */
+  public synchronized boolean awaitNewerView(long knownLogSize, Duration timeout) throws InterruptedException {
+    long deadlineNanos = System.nanoTime() + timeout.toNanos();
+    while (newestView == null || newestView.snapshot().logSize() <= knownLogSize) {
+      long remainingNanos = deadlineNanos - System.nanoTime();
+      if (remainingNanos <= 0) {
+        return false;
+      }
+      TimeUnit.NANOSECONDS.timedWait(this, remainingNanos);
+    }
+    return true;
   }
 
   /** Blocks until the newest view has more than {@code knownLogSize} entries, and returns it. */

@@ -1,5 +1,6 @@
 package org.mixvote.election.state.cascade;
 
+import org.mixvote.election.manifest.CascadeRules;
 import static org.mixvote.election.state.rejection.RejectedEntryException.rejectIf;
 import static org.mixvote.election.state.rejection.RejectionCode.DUPLICATE;
 import static org.mixvote.election.state.rejection.RejectionCode.INVALID_CONTENT;
@@ -12,7 +13,6 @@ import java.util.List;
 import java.util.Optional;
 import java.util.OptionalInt;
 import java.util.SortedMap;
-import java.util.stream.Stream;
 import org.mixvote.common.Hash;
 import org.mixvote.election.entry.CommitmentMessage;
 import org.mixvote.election.entry.Logged;
@@ -21,7 +21,6 @@ import org.mixvote.election.entry.ShuffleMessage;
 import org.mixvote.election.entry.VerdictMessage;
 import org.mixvote.election.entry.VerdictSubject;
 import org.mixvote.election.manifest.Manifest;
-import org.mixvote.election.participant.Role;
 import org.mixvote.election.participant.TrusteeId;
 import org.mixvote.election.state.ballots.CascadeInput;
 import org.mixvote.election.state.collection.ImmutableCollections;
@@ -36,17 +35,13 @@ import org.mixvote.tlog.blob.StoredBlob;
  * shuffles form one chain from the input to the sealed list.
  */
 public final class Cascade {
-  /** The attempts that a trustee gets even when its committee has reached its shuffle floor. */
-  private static final int GUARANTEED_ATTEMPT_COUNT = 2;
-
-  private static final int MAXIMUM_ATTEMPT_COUNT = 100;
-
   private final Manifest manifest;
   private final CascadeInput input;
   private LeaseQueue queue;
   private List<Review<ShuffleMessage>> shuffles = List.of();
   private SortedMap<TrusteeId, Review<CommitmentMessage>> commitments;
-  private long remainingGraceMs;
+  private CascadeClock cascadeClock;
+  private List<TrusteeId> overdueAuthors = List.of();
   private long stepStartTimeMs;
   private boolean isSealed;
 
@@ -59,7 +54,7 @@ public final class Cascade {
     this.input = input;
     this.commitments = commitments;
     queue = LeaseQueue.createInitial(manifest);
-    remainingGraceMs = manifest.getTimeouts().graceMs();
+    cascadeClock = CascadeClock.createInitial(manifest.getRules().cascade());
     stepStartTimeMs = closedTimeMs;
   }
 
@@ -69,7 +64,8 @@ public final class Cascade {
     queue = source.queue;
     shuffles = source.shuffles;
     commitments = source.commitments;
-    remainingGraceMs = source.remainingGraceMs;
+    cascadeClock = source.cascadeClock;
+    overdueAuthors = source.overdueAuthors;
     stepStartTimeMs = source.stepStartTimeMs;
     isSealed = source.isSealed;
   }
@@ -108,7 +104,7 @@ public final class Cascade {
   }
 
   public Optional<Review<ShuffleMessage>> findShuffle(TrusteeId trustee) {
-    return shuffles.stream().filter(shuffle -> shuffle.getAuthor().equals(trustee)).findFirst();
+    return getEligibility().findShuffle(trustee);
   }
 
   public Optional<Review<ShuffleMessage>> getPendingShuffle() {
@@ -130,30 +126,28 @@ public final class Cascade {
     return queue.getGeneration(trustee, inputHash);
   }
 
-  public long getRemainingGraceMs() {
-    return remainingGraceMs;
+  /** Returns how much longer {@code trustee} is awaited while it is absent. */
+  public long getRemainingGraceMs(TrusteeId trustee) {
+    return cascadeClock.getRemainingGraceMs(trustee);
+  }
+
+  /** Tells whether the first {@code Ready} of {@code trustee} had a waiver or was late. */
+  public boolean hasWaiver(TrusteeId trustee) {
+    return queue.hasWaiver(trustee);
+  }
+
+  /** Returns the replicas that have logged {@code Overdue} for the latest lease. */
+  public List<TrusteeId> getOverdueAuthors() {
+    return overdueAuthors;
   }
 
   public CascadeStatus getStatus(TrusteeId trustee) {
-    Optional<Review<ShuffleMessage>> shuffle = findShuffle(trustee);
-    if (shuffle.isPresent()) {
-      return switch (shuffle.get().status()) {
-        case PENDING -> CascadeStatus.UNDER_REVIEW;
-        case ACCEPTED -> CascadeStatus.ACCEPTED;
-        case REJECTED -> CascadeStatus.EXCLUDED;
-      };
-    }
-    if (getCommitmentStatus(trustee) == ReviewStatus.REJECTED) {
-      return CascadeStatus.EXCLUDED;
-    }
-    if (getLease().filter(lease -> lease.holder().equals(trustee)).isPresent()) {
-      return CascadeStatus.LEASED;
-    }
-    int attemptLimit = hasFloor(trustee.role()) ? GUARANTEED_ATTEMPT_COUNT : MAXIMUM_ATTEMPT_COUNT;
-    if (queue.getAttempt(trustee) > attemptLimit) {
-      return CascadeStatus.OUT_OF_ATTEMPTS;
-    }
-    return queue.isReady(trustee) ? CascadeStatus.READY : CascadeStatus.ABSENT;
+    return getEligibility().getStatus(trustee);
+  }
+
+  /** Tells whether {@code trustee} is excluded, has missed its turns or is no longer awaited. */
+  public boolean hasFailed(TrusteeId trustee) {
+    return getEligibility().hasFailed(trustee);
   }
 
   /**
@@ -161,11 +155,7 @@ public final class Cascade {
    * only a hint: the step's verdict, or another trustee's {@code Ready}, can change it.
    */
   public Optional<TrusteeId> predictNextHolder() {
-    if (isSealed) {
-      return Optional.empty();
-    }
-    return findFirstReady(Role.MIXER)
-        .or(() -> needsReplicaShuffle() ? findFirstReady(Role.REPLICA) : Optional.empty());
+    return isSealed ? Optional.empty() : getEligibility().findNextHolder();
   }
 
   /** Returns when the current lease, review or idle period began, or the time of the seal. */
@@ -177,13 +167,13 @@ public final class Cascade {
     boolean isAdmissible =
         !isSealed
             && getStatus(trustee) == CascadeStatus.ABSENT
-            && getCommitmentStatus(trustee) == ReviewStatus.ACCEPTED;
+            && getEligibility().getCommitmentStatus(trustee) == ReviewStatus.ACCEPTED;
     return isAdmissible ? OptionalInt.of(queue.getAttempt(trustee)) : OptionalInt.empty();
   }
 
-  /** Tells whether replicas are below their floor and the cascade has given up on some mixer. */
+  /** Tells whether replicas are below their floor and must replace a missing mixer. */
   public boolean needsReplicaShuffle() {
-    return !hasFloor(Role.REPLICA) && streamMixerStatuses().anyMatch(this::isDispensable);
+    return getEligibility().needsReplicaShuffle();
   }
 
   public void requireUnsealed() {
@@ -191,16 +181,39 @@ public final class Cascade {
   }
 
   public Cascade withTick(BoardClock clock, long elapsedUptimeMs) {
-    if (isSealed || getPendingShuffle().isPresent()) {
+    if (isSealed) {
       return this;
     }
     Cascade next = new Cascade(this);
-    Optional<Lease> lease = getLease();
-    if (lease.isEmpty()) {
-      next.remainingGraceMs = Math.max(0, remainingGraceMs - elapsedUptimeMs);
-    } else if (clock.uptimeMs() >= lease.get().expiryUptimeMs()) {
-      next.queue = queue.withExpiry(clock.timeMs());
-      next.stepStartTimeMs = clock.timeMs();
+    next.cascadeClock = cascadeClock.withUptime(elapsedUptimeMs, isIdle());
+    if (getRules().expiresByTick()
+        && getLease().filter(lease -> clock.uptimeMs() >= lease.expiryUptimeMs()).isPresent()) {
+      next.expireLease(clock);
+    }
+    return next.sealOrGrant(clock);
+  }
+
+  public Cascade withOverdue(TrusteeId author, int leaseNumber, BoardClock clock) {
+    rejectIf(
+        author.isMixer() || getRules().expiresByTick(),
+        UNAUTHORIZED,
+        () -> author + " may not post Overdue in this election");
+    rejectIf(
+        leaseNumber >= queue.history().size(),
+        PREMATURE,
+        () -> "lease " + leaseNumber + " is not granted");
+    rejectIf(
+        getLease().filter(lease -> lease.number() == leaseNumber).isEmpty(),
+        OBSOLETE,
+        () -> "lease " + leaseNumber + " has ended");
+    rejectIf(
+        overdueAuthors.contains(author),
+        DUPLICATE,
+        () -> author + " has already posted Overdue for lease " + leaseNumber);
+    Cascade next = new Cascade(this);
+    next.overdueAuthors = ImmutableCollections.appendElement(overdueAuthors, author);
+    if (next.overdueAuthors.size() >= manifest.getLogIdentity().getQuorumSize()) {
+      next.expireLease(clock);
     }
     return next.sealOrGrant(clock);
   }
@@ -213,6 +226,10 @@ public final class Cascade {
   }
 
   public Cascade withReady(TrusteeId trustee, ReadyMessage ready, BoardClock clock) {
+    rejectIf(
+        ready.hasWaiver() && !(getRules().allowsWaivers() && trustee.isMixer() && ready.attempt() == 1),
+        INVALID_CONTENT,
+        () -> trustee + " may not post a waiver for attempt " + ready.attempt());
     requireOpenAttempt(trustee, ready.attempt());
     rejectIf(
         queue.isReady(trustee),
@@ -225,11 +242,11 @@ public final class Cascade {
         INVALID_CONTENT,
         () -> "the keep list of " + trustee + " differs from that of its first attempt");
     rejectIf(
-        getCommitmentStatus(trustee) != ReviewStatus.ACCEPTED,
+        getEligibility().getCommitmentStatus(trustee) != ReviewStatus.ACCEPTED,
         PREMATURE,
         () -> trustee + " has no accepted commitment");
     Cascade next = new Cascade(this);
-    next.queue = queue.withRequest(trustee, ready);
+    next.queue = queue.withRequest(trustee, ready, cascadeClock.impliesWaiver(trustee));
     return next.sealOrGrant(clock);
   }
 
@@ -276,58 +293,41 @@ public final class Cascade {
         () -> trustee + " gets no attempt " + attempt);
   }
 
+  private void expireLease(BoardClock clock) {
+    cascadeClock = cascadeClock.withExpiry(getLease().orElseThrow().holder());
+    queue = queue.withExpiry(clock.timeMs());
+    stepStartTimeMs = clock.timeMs();
+  }
+
   private Cascade sealOrGrant(BoardClock clock) {
-    if (isSealed || getLease().isPresent() || getPendingShuffle().isPresent()) {
+    if (isSealed || !isIdle()) {
       return this;
     }
-    isSealed = meetsSealCondition();
+    isSealed = getEligibility().meetsSealCondition();
     Optional<TrusteeId> holder = predictNextHolder();
-    if (holder.isPresent()) {
-      long durationMs = manifest.computeLeaseDurationMs(input.getBallotCount());
-      queue = queue.withGrant(holder.get(), getCurrentListHash(), durationMs, clock);
-    }
+    holder.ifPresent(trustee -> grantLease(trustee, clock));
     if (isSealed || holder.isPresent()) {
       stepStartTimeMs = clock.timeMs();
     }
     return this;
   }
 
-  private boolean meetsSealCondition() {
-    List<CascadeStatus> missing =
-        streamMixerStatuses().filter(status -> status != CascadeStatus.ACCEPTED).toList();
-    return missing.isEmpty()
-        || (hasFloor(Role.MIXER)
-            && hasFloor(Role.REPLICA)
-            && missing.stream().allMatch(this::isDispensable));
+  private void grantLease(TrusteeId holder, BoardClock clock) {
+    int turn = getEligibility().getTurn(holder);
+    long durationMs = getRules().computeTurnMs(turn, hasWaiver(holder), input.getBallotCount());
+    queue = queue.withGrant(holder, getCurrentListHash(), durationMs, clock);
+    overdueAuthors = List.of();
   }
 
-  /** Tells whether the cascade no longer waits for the shuffle of a mixer with {@code status}. */
-  private boolean isDispensable(CascadeStatus status) {
-    return status == CascadeStatus.EXCLUDED
-        || status == CascadeStatus.OUT_OF_ATTEMPTS
-        || (status == CascadeStatus.ABSENT && remainingGraceMs == 0);
+  private boolean isIdle() {
+    return getLease().isEmpty() && getPendingShuffle().isEmpty();
   }
 
-  private boolean hasFloor(Role role) {
-    return shuffles.stream()
-            .filter(shuffle -> shuffle.isAccepted() && shuffle.getAuthor().role() == role)
-            .count()
-        >= manifest.getCommittee(role).shuffleFloor();
+  private CascadeRules getRules() {
+    return cascadeClock.rules();
   }
 
-  private Stream<CascadeStatus> streamMixerStatuses() {
-    return manifest.getCommittee(Role.MIXER).getMembers().stream().map(this::getStatus);
-  }
-
-  private Optional<TrusteeId> findFirstReady(Role role) {
-    return queue.order().stream()
-        .filter(trustee -> trustee.role() == role && getStatus(trustee) == CascadeStatus.READY)
-        .findFirst();
-  }
-
-  /** Returns the status of the trustee's commitment; one that is not logged counts as pending. */
-  private ReviewStatus getCommitmentStatus(TrusteeId trustee) {
-    Review<CommitmentMessage> commitment = commitments.get(trustee);
-    return commitment == null ? ReviewStatus.PENDING : commitment.status();
+  private Eligibility getEligibility() {
+    return new Eligibility(manifest, queue, cascadeClock, shuffles, commitments);
   }
 }

@@ -15,8 +15,8 @@ import org.mixvote.election.state.time.BoardClock;
 /**
  * The requests for leases and the leases granted.
  *
- * @param order all trustees; an expiry moves the holder to the back
- * @param requests each trustee's latest {@code Ready}
+ * @param order all trustees; an expiry or a waiver moves one to the back, so first turns come first
+ * @param requests each trustee's latest {@code Ready}, with the waiver that its first one had or implied
  */
 record LeaseQueue(
     List<TrusteeId> order,
@@ -52,6 +52,10 @@ record LeaseQueue(
     return findRequest(trustee).filter(ready -> ready.attempt() == getAttempt(trustee)).isPresent();
   }
 
+  boolean hasWaiver(TrusteeId trustee) {
+    return findRequest(trustee).filter(ReadyMessage::hasWaiver).isPresent();
+  }
+
   int getGeneration(TrusteeId trustee, Hash inputHash) {
     return (int)
         history.stream()
@@ -63,21 +67,25 @@ record LeaseQueue(
             .count();
   }
 
-  LeaseQueue withRequest(TrusteeId trustee, ReadyMessage ready) {
+  LeaseQueue withRequest(TrusteeId trustee, ReadyMessage ready, boolean isLate) {
+    boolean isNewWaiver = ready.attempt() == 1 && (ready.hasWaiver() || isLate);
+    ReadyMessage request =
+        new ReadyMessage(isNewWaiver || hasWaiver(trustee), ready.attempt(), ready.keepList());
     return new LeaseQueue(
-        order, ImmutableCollections.putEntry(requests, trustee, ready), expiryCounts, history);
+        isNewWaiver ? moveToBack(trustee) : order,
+        ImmutableCollections.putEntry(requests, trustee, request), expiryCounts, history);
   }
 
-  LeaseQueue withGrant(TrusteeId holder, Hash inputHash, long firstDurationMs, BoardClock clock) {
-    int attempt = getAttempt(holder);
-    long durationMs = firstDurationMs << Math.min(attempt - 1, MAXIMUM_DOUBLING_COUNT);
+  LeaseQueue withGrant(TrusteeId holder, Hash inputHash, long durationMs, BoardClock clock) {
     Lease lease =
         new Lease(
+            history.size(),
             holder,
-            attempt,
+            getAttempt(holder),
             inputHash,
             getGeneration(holder, inputHash),
             clock.timeMs(),
+            durationMs,
             clock.uptimeMs() + durationMs);
     return new LeaseQueue(
         order,
@@ -93,12 +101,16 @@ record LeaseQueue(
 
   LeaseQueue withExpiry(long timeMs) {
     TrusteeId holder = history.getLast().lease().holder();
-    List<TrusteeId> others = order.stream().filter(trustee -> !trustee.equals(holder)).toList();
     return new LeaseQueue(
-        ImmutableCollections.appendElement(others, holder),
+        moveToBack(holder),
         requests,
         ImmutableCollections.putEntry(expiryCounts, holder, getAttempt(holder)),
         endLease(timeMs, true));
+  }
+
+  private List<TrusteeId> moveToBack(TrusteeId trustee) {
+    return ImmutableCollections.appendElement(
+        order.stream().filter(other -> !other.equals(trustee)).toList(), trustee);
   }
 
   private List<LeaseRecord> endLease(long timeMs, boolean hasExpired) {

@@ -9,7 +9,6 @@ public record Rules(
     boolean isConfirmedKeyFinal,
     long outageThresholdMs,
     long suspensionWindowMs,
-    long leaseMarginMs,
     boolean isFirstCounterRequired,
     long embargoTimeMs) {
   static Rules from(JsonNode manifest) {
@@ -18,7 +17,7 @@ public record Rules(
     long censorshipMs = timeouts.required("censorship_timeout_ms").asLong();
     long skewMs = timeouts.required("clock_skew_ms").asLong();
     if (manifest.required("format_version").asInt() == 1) {
-      return new Rules(0, false, Long.MAX_VALUE, 0, leaderCount * censorshipMs + skewMs, false, 0);
+      return new Rules(0, false, Long.MAX_VALUE, 0, false, 0);
     }
     long roundMs = Math.max(censorshipMs, timeouts.required("round_timeout_ms").asLong());
     long tickIntervalMs = timeouts.required("tick_interval_ms").asLong();
@@ -27,7 +26,6 @@ public record Rules(
         true,
         Math.max(40_000, 2 * (skewMs + tickIntervalMs + leaderCount * roundMs)),
         manifest.requiredAt("/rules/suspension_window_ms").asLong(),
-        leaderCount * censorshipMs + 2 * skewMs,
         true,
         manifest.required("rules").optional("embargo_time").map(Rules::parseTime).orElse(0L));
   }

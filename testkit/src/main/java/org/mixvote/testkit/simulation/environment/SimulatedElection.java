@@ -1,5 +1,6 @@
 package org.mixvote.testkit.simulation.environment;
 
+import org.mixvote.election.manifest.CascadeSettings;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
@@ -51,7 +52,7 @@ public final class SimulatedElection {
               builder
                   .setMinimumBallotCount(2)
                   .setRevoteIntervalMs(500)
-                  .setTimeouts(Timeouts.DEFAULT.withLeaseBaseMs(1000).withGraceMs(2000)));
+                  .setRuleSettings(TestElection.RULE_SETTINGS.withCascade(CascadeSettings.BASE)).setTimeouts(Timeouts.DEFAULT.withGraceMs(2000)));
   private final EntryVerifier verifier = new EntryVerifier(getManifest(), Memo.CAPACITY);
   private final PlaceholderMessages placeholders = new PlaceholderMessages(election);
   private final Memo<Entry> signedEntries = new Memo<>();

@@ -1,5 +1,6 @@
 package org.mixvote.testkit.simulation.environment;
 
+import org.mixvote.election.entry.OverdueMessage;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
@@ -27,6 +28,8 @@ import org.mixvote.testkit.simulation.plan.Fault;
  * verdict on one depends only on whether its author was chosen to cheat.
  */
 public final class SimulatedTrustees {
+  private static final TrusteeId WAIVING_MIXER = TrusteeId.ofMixer(1);
+
   private final SimulationContext context;
   private final Clients clients;
   private final List<TrusteeId> trustees;
@@ -75,13 +78,16 @@ public final class SimulatedTrustees {
                   postMessage(
                       trustee,
                       List.of("ready", attempt),
-                      factory -> factory.createReady(trustee, attempt)));
+                      factory -> attempt == 1 && trustee.equals(WAIVING_MIXER) ? factory.createWaiver(trustee) : factory.createReady(trustee, attempt)));
       snapshot.getSealedListHash().ifPresent(listHash -> postCount(trustee, listHash, snapshot));
     }
     snapshot
         .cascade()
         .flatMap(Cascade::getLease)
-        .ifPresent(lease -> postShuffle(lease, snapshot.turnout().voterCount()));
+        .ifPresent(lease -> {
+postShuffle(lease, snapshot.turnout().voterCount());
+postOverdue(lease, snapshot.clock().uptimeMs());
+});
     snapshot
         .cascade()
         .flatMap(Cascade::getPendingShuffle)
@@ -96,6 +102,17 @@ public final class SimulatedTrustees {
           lease.holder(),
           List.of("shuffle", lease.attempt(), lease.inputHash()),
           factory -> factory.createShuffle(lease, ballotCount, outputHash));
+    }
+  }
+
+  /** A cheating replica reports every lease at once, except that of a stalling mixer. */
+  private void postOverdue(Lease lease, long uptimeMs) {
+    OverdueMessage overdue = new OverdueMessage(lease.number());
+    for (TrusteeId trustee : trustees) {
+      boolean isDue = isCheating(trustee) ? !stallers.contains(lease.holder()) : uptimeMs >= lease.expiryUptimeMs();
+      if (isDue && !trustee.isMixer()) {
+        postMessage(trustee, overdue, _ -> overdue);
+      }
     }
   }
 

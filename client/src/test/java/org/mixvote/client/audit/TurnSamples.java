@@ -1,0 +1,97 @@
+package org.mixvote.client.audit;
+
+import static org.mixvote.election.participant.TrusteeId.ofMixer;
+import static org.mixvote.election.participant.TrusteeId.ofReplica;
+
+import java.util.List;
+import java.util.function.Consumer;
+import java.util.function.UnaryOperator;
+import org.mixvote.election.entry.OverdueMessage;
+import org.mixvote.election.entry.ReadyMessage;
+import org.mixvote.election.manifest.CascadeSettings;
+import org.mixvote.election.manifest.ManifestBuilder;
+import org.mixvote.election.manifest.Timeouts;
+import org.mixvote.election.participant.TrusteeId;
+import org.mixvote.election.testing.TestElection;
+
+/** Samples for waivers, the grace, the deadline and the commitment cut-off. */
+final class TurnSamples {
+  private static final long GRACE_MS = Timeouts.DEFAULT.graceMs();
+  private static final TrusteeId LAST_MIXER = ofMixer(3);
+
+  private TurnSamples() {}
+
+  static ManifestBuilder applyDefaults(ManifestBuilder builder) {
+    return builder.setRuleSettings(TestElection.RULE_SETTINGS.withCascade(
+        CascadeSettings.createDefault(SampleElection.ROLL_SIZE, 4, /* isRehearsal= */ false)));
+  }
+
+  static List<Sample> listInvalidSamples() {
+    return List.of(
+        startAtFloor("commitment-after-cut-off",
+            run -> run.insertMessage(LAST_MIXER, run.trustees.createCommitment(LAST_MIXER)), "entry.premature")
+            .withSettings(TurnSamples::applyDefaults),
+        startAtFloor("ready-after-deadline", run -> {
+              acceptCommitment(run, LAST_MIXER);
+              run.driver.advanceUptime(TestElection.RULE_SETTINGS.cascade().deadlineMs() + 1);
+              run.insertMessage(LAST_MIXER, createReady(run, LAST_MIXER, false, 1));
+            }, "entry.limit_reached"),
+        startAtFloor("second-ready-after-late-ready", run -> {
+              run.driver.advanceUptime(GRACE_MS + 1);
+              run.trustees.acquireLease(LAST_MIXER);
+              run.driver.expireLease();
+              run.insertMessage(LAST_MIXER, createReady(run, LAST_MIXER, false, 2));
+            }, "entry.limit_reached"),
+        startAtFloor("waiver-in-version-1", run -> {
+              acceptCommitment(run, LAST_MIXER);
+              run.insertMessage(LAST_MIXER, createReady(run, LAST_MIXER, true, 1));
+            }, "entry.invalid_content").withSettings(builder -> builder.setRuleSettings(null)),
+        startAtFloor("overdue-in-version-1", run -> {
+              run.trustees.acquireLease(LAST_MIXER);
+              run.insertMessage(ofReplica(0), new OverdueMessage(3));
+            }, "entry.unauthorized").withSettings(builder -> builder.setRuleSettings(null)));
+  }
+
+  /**
+   * Mixer 0 waives, so it follows mixer 2, and misses its turn. That reopens the commitments for
+   * mixer 3, whose turn starts after the deadline because the floor needs it.
+   */
+  static void runWaivedAndLateTurns(SampleElection run) {
+    run.finishCasting();
+    run.trustees.acquireLease(ofMixer(1));
+    acceptCommitment(run, ofMixer(0));
+    run.driver.postMessage(ofMixer(0), createReady(run, ofMixer(0), true, 1));
+    run.trustees.acquireLease(ofMixer(2));
+    for (int leaseNumber = 0; leaseNumber < 2; leaseNumber++) {
+      run.driver.postMessage(ofReplica(2 * leaseNumber), new OverdueMessage(leaseNumber));
+      run.driver.postMessage(ofReplica(2 * leaseNumber + 1), new OverdueMessage(leaseNumber));
+      run.driver.advanceUptime(CascadeSettings.BASE.deadlineMs() / 2);
+      run.trustees.decideShuffle(run.trustees.createShuffle(UnaryOperator.identity()), true);
+    }
+    run.driver.expireLease();
+    run.runHonestStep(LAST_MIXER);
+  }
+
+  /** Runs {@code script} once all mixers but the last have shuffled. */
+  private static Sample startAtFloor(String name, Consumer<SampleElection> script, String checkName) {
+    return Sample.ofStart(name, run -> {
+      run.finishCasting();
+      run.trustees.runHonestSteps(0, 3);
+      script.accept(run);
+      if (run.driver.getCascade().getLease().isPresent()) {
+        run.driver.expireLease();
+      }
+      run.driver.advanceUptime(GRACE_MS);
+      run.runHonestStep(ofReplica(0));
+      run.runHonestStep(ofReplica(1));
+    }, checkName);
+  }
+
+  private static void acceptCommitment(SampleElection run, TrusteeId author) {
+    run.trustees.decideCommitment(author, run.trustees.createCommitment(author), true);
+  }
+
+  private static ReadyMessage createReady(SampleElection run, TrusteeId author, boolean hasWaiver, int attempt) {
+    return new ReadyMessage(hasWaiver, attempt, run.trustees.storeRecords(run.trustees.createKeepList(author)));
+  }
+}

@@ -1,0 +1,63 @@
+package org.mixvote.election.manifest;
+
+/**
+ * The parameters of the cascade's schedule, for either manifest version.
+ *
+ * @param microsecondsPerBallot what each ballot adds to a first turn, and twice to a second
+ * @param maximumDoublingCount how often turns after the second double
+ * @param expiresByTick whether a tick ends a lease, instead of a quorum's {@code Overdue} entries
+ * @param isGraceShared whether absent mixers share one grace, which runs only between steps
+ */
+public record CascadeRules(
+    long firstTurnMs,
+    long secondTurnMs,
+    long microsecondsPerBallot,
+    int maximumDoublingCount,
+    long graceMs,
+    long deadlineMs,
+    long commitmentLeadMs,
+    boolean expiresByTick,
+    boolean isGraceShared,
+    boolean allowsWaivers) {
+  static CascadeRules ofFirstVersion(Timeouts timeouts, int faultCount) {
+    long turnMs =
+        timeouts.leaseBaseMs()
+            + (faultCount + 1L) * timeouts.censorshipTimeoutMs()
+            + timeouts.clockSkewMs();
+    return new CascadeRules(
+        turnMs,
+        2 * turnMs,
+        timeouts.leaseMicrosecondsPerBallot(),
+        /* maximumDoublingCount= */ 3,
+        timeouts.graceMs(),
+        /* deadlineMs= */ Long.MAX_VALUE,
+        /* commitmentLeadMs= */ 0,
+        /* expiresByTick= */ true,
+        /* isGraceShared= */ true,
+        /* allowsWaivers= */ false);
+  }
+
+  static CascadeRules of(CascadeSettings settings, Timeouts timeouts) {
+    return new CascadeRules(
+        settings.firstTurnMs(),
+        settings.secondTurnMs(),
+        /* microsecondsPerBallot= */ 0,
+        /* maximumDoublingCount= */ 5,
+        timeouts.graceMs(),
+        settings.deadlineMs(),
+        settings.commitmentLeadMs(),
+        /* expiresByTick= */ false,
+        /* isGraceShared= */ false,
+        /* allowsWaivers= */ true);
+  }
+
+  /** Returns the duration of {@code turn}, from 1. A waiver adds the first turn to the second. */
+  public long computeTurnMs(int turn, boolean hasWaiver, int ballotCount) {
+    long proportionalMs = Math.ceilDiv(microsecondsPerBallot * ballotCount, 1000);
+    if (turn == 1) {
+      return firstTurnMs + proportionalMs;
+    }
+    long secondMs = secondTurnMs + 2 * proportionalMs + (hasWaiver ? firstTurnMs : 0);
+    return secondMs << Math.min(turn - 2, maximumDoublingCount);
+  }
+}

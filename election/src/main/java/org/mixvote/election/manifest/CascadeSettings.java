@@ -1,0 +1,52 @@
+package org.mixvote.election.manifest;
+
+import static org.mixvote.election.json.Constraints.requireRange;
+
+/**
+ * The manifest's {@code rules.cascade} object. The order of the components is part of the format.
+ *
+ * @param deadlineMs the uptime since the close after which no mixer's second turn starts
+ * @param commitmentLeadMs how long before the closing time commitments end; 0 for no cut-off
+ */
+public record CascadeSettings(
+    long firstTurnMs, long secondTurnMs, long deadlineMs, long commitmentLeadMs) {
+  /** The times for up to 4,000,000 voters and 40 mixers, without a commitment cut-off. */
+  public static final CascadeSettings BASE = new CascadeSettings(13_000, 19_000, 420_000, 0);
+
+  private static final double BASE_ROLL_SIZE = 4_000_000;
+  private static final int BASE_MIXER_COUNT = 40;
+
+  public CascadeSettings {
+    requireRange("first_turn_ms", firstTurnMs, 1, Timeouts.MAXIMUM_MS);
+    requireRange("second_turn_ms", secondTurnMs, 1, Timeouts.MAXIMUM_MS);
+    requireRange("deadline_ms", deadlineMs, 1, Timeouts.MAXIMUM_MS);
+    requireRange("commitment_lead_ms", commitmentLeadMs, 0, Timeouts.MAXIMUM_MS);
+  }
+
+  /**
+   * Returns {@link #BASE}, lengthened for a larger election. The commitment lead is 1 ms for each
+   * roll entry, except in a rehearsal, whose closing time moves forward without notice.
+   */
+  public static CascadeSettings createDefault(int rollSize, int mixerCount, boolean isRehearsal) {
+    int boundedRollSize = Math.clamp(rollSize, 1, Roll.MAXIMUM_SIZE);
+    CascadeSettings scaled = BASE.scaleTimes(boundedRollSize / BASE_ROLL_SIZE);
+    return new CascadeSettings(
+        scaled.firstTurnMs,
+        scaled.secondTurnMs,
+        scaled.deadlineMs * Math.max(mixerCount, BASE_MIXER_COUNT) / BASE_MIXER_COUNT,
+        isRehearsal ? 0 : boundedRollSize);
+  }
+
+  /** Multiplies both turns and the deadline by {@code factor}, if that is above 1. */
+  public CascadeSettings scaleTimes(double factor) {
+    return new CascadeSettings(
+        scaleTime(firstTurnMs, factor),
+        scaleTime(secondTurnMs, factor),
+        scaleTime(deadlineMs, factor),
+        commitmentLeadMs);
+  }
+
+  private static long scaleTime(long timeMs, double factor) {
+    return Math.clamp(Math.round(timeMs * factor), timeMs, Timeouts.MAXIMUM_MS);
+  }
+}

@@ -1,0 +1,124 @@
+package org.mixvote.election.state.cascade;
+
+import java.util.List;
+import java.util.Optional;
+import java.util.SortedMap;
+import java.util.stream.Stream;
+import org.mixvote.election.entry.CommitmentMessage;
+import org.mixvote.election.entry.ShuffleMessage;
+import org.mixvote.election.manifest.Manifest;
+import org.mixvote.election.participant.Role;
+import org.mixvote.election.participant.TrusteeId;
+
+/** Derives from a cascade's state who may still shuffle, and whether the list can be sealed. */
+record Eligibility(
+    Manifest manifest,
+    LeaseQueue queue,
+    CascadeClock clock,
+    List<Review<ShuffleMessage>> shuffles,
+    SortedMap<TrusteeId, Review<CommitmentMessage>> commitments) {
+  /** The last turn of a trustee whose committee has reached its shuffle floor. */
+  private static final int LAST_REGULAR_TURN = 2;
+
+  private static final int MAXIMUM_ATTEMPT_COUNT = 100;
+
+  Optional<Review<ShuffleMessage>> findShuffle(TrusteeId trustee) {
+    return shuffles.stream().filter(shuffle -> shuffle.getAuthor().equals(trustee)).findFirst();
+  }
+
+  CascadeStatus getStatus(TrusteeId trustee) {
+    Optional<Review<ShuffleMessage>> shuffle = findShuffle(trustee);
+    if (shuffle.isPresent()) {
+      return switch (shuffle.get().status()) {
+        case PENDING -> CascadeStatus.UNDER_REVIEW;
+        case ACCEPTED -> CascadeStatus.ACCEPTED;
+        case REJECTED -> CascadeStatus.EXCLUDED;
+      };
+    }
+    if (getCommitmentStatus(trustee) == ReviewStatus.REJECTED) {
+      return CascadeStatus.EXCLUDED;
+    }
+    if (queue.getLiveLease().filter(lease -> lease.holder().equals(trustee)).isPresent()) {
+      return CascadeStatus.LEASED;
+    }
+    int lastTurn = trustee.isMixer() && clock.isPastDeadline() ? 1 : LAST_REGULAR_TURN;
+    if (queue.getAttempt(trustee) > MAXIMUM_ATTEMPT_COUNT
+        || (getTurn(trustee) > lastTurn && hasFloor(trustee.role()))) {
+      return CascadeStatus.OUT_OF_ATTEMPTS;
+    }
+    return queue.isReady(trustee) ? CascadeStatus.READY : CascadeStatus.ABSENT;
+  }
+
+  /** Returns the status of the trustee's commitment; one that is not logged counts as pending. */
+  ReviewStatus getCommitmentStatus(TrusteeId trustee) {
+    Review<CommitmentMessage> commitment = commitments.get(trustee);
+    return commitment == null ? ReviewStatus.PENDING : commitment.status();
+  }
+
+  /** Returns the turn that the trustee holds, has completed or would get next. */
+  int getTurn(TrusteeId trustee) {
+    boolean hasWaiver =
+        queue.findRequest(trustee).isEmpty()
+            ? clock.impliesWaiver(trustee)
+            : queue.hasWaiver(trustee);
+    return queue.getAttempt(trustee) + (hasWaiver ? 1 : 0);
+  }
+
+  Optional<TrusteeId> findNextHolder() {
+    return findFirstReady(Role.MIXER)
+        .or(() -> needsReplicaShuffle() ? findFirstReady(Role.REPLICA) : Optional.empty());
+  }
+
+  boolean needsReplicaShuffle() {
+    return !hasFloor(Role.REPLICA)
+        && streamMembers(Role.MIXER).anyMatch(this::isDispensable)
+        && (clock.rules().isGraceShared() || streamMembers(Role.MIXER).noneMatch(this::isAwaited));
+  }
+
+  boolean meetsSealCondition() {
+    List<TrusteeId> missing =
+        streamMembers(Role.MIXER)
+            .filter(mixer -> getStatus(mixer) != CascadeStatus.ACCEPTED)
+            .toList();
+    return missing.isEmpty()
+        || (hasFloor(Role.MIXER)
+            && hasFloor(Role.REPLICA)
+            && missing.stream().allMatch(this::isDispensable));
+  }
+
+  /** Below a floor turns continue, so a trustee that stalls them never becomes dispensable. */
+  boolean hasFailed(TrusteeId trustee) {
+    return isDispensable(trustee)
+        || (getTurn(trustee) > LAST_REGULAR_TURN && findShuffle(trustee).isEmpty());
+  }
+
+  /** Tells whether the cascade no longer waits for the shuffle of {@code trustee}. */
+  private boolean isDispensable(TrusteeId trustee) {
+    return switch (getStatus(trustee)) {
+      case EXCLUDED, OUT_OF_ATTEMPTS -> true;
+      case ABSENT -> clock.getRemainingGraceMs(trustee) == 0;
+      case READY, LEASED, UNDER_REVIEW, ACCEPTED -> false;
+    };
+  }
+
+  private boolean isAwaited(TrusteeId trustee) {
+    return getStatus(trustee) == CascadeStatus.ABSENT && clock.getRemainingGraceMs(trustee) > 0;
+  }
+
+  private boolean hasFloor(Role role) {
+    return shuffles.stream()
+            .filter(shuffle -> shuffle.isAccepted() && shuffle.getAuthor().role() == role)
+            .count()
+        >= manifest.getCommittee(role).shuffleFloor();
+  }
+
+  private Stream<TrusteeId> streamMembers(Role role) {
+    return manifest.getCommittee(role).getMembers().stream();
+  }
+
+  private Optional<TrusteeId> findFirstReady(Role role) {
+    return queue.order().stream()
+        .filter(trustee -> trustee.role() == role && getStatus(trustee) == CascadeStatus.READY)
+        .findFirst();
+  }
+}

@@ -1,0 +1,52 @@
+package org.mixvote.replica.duty;
+
+import java.time.Duration;
+import java.util.Optional;
+import java.util.concurrent.TimeUnit;
+import org.mixvote.election.entry.OverdueMessage;
+import org.mixvote.election.manifest.Manifest;
+import org.mixvote.election.state.ElectionSnapshot;
+import org.mixvote.election.state.cascade.Cascade;
+import org.mixvote.election.state.cascade.Lease;
+import org.mixvote.trustee.duty.Duty;
+import org.mixvote.trustee.duty.DutyContext;
+
+/** Posts {@code Overdue} for a lease whose turn has elapsed, also for this replica's own. */
+final class OverdueDuty implements Duty {
+  private final DutyContext context;
+  private final LocalBoard board;
+  private final TurnTimer timer;
+
+  OverdueDuty(DutyContext context, LocalBoard board) {
+    this.context = context;
+    this.board = board;
+    Manifest manifest = board.getManifest();
+    timer = new TurnTimer(manifest.getTimeouts(), manifest.getLogIdentity().getFaultCount());
+  }
+
+  @Override
+  public void handleSnapshot(ElectionSnapshot snapshot) throws InterruptedException {
+    Optional<Lease> lease = snapshot.cascade().flatMap(Cascade::getLease);
+    if (lease.isEmpty() || snapshot.manifest().getRules().cascade().expiresByTick()) {
+      return;
+    }
+    timer.recordView(lease.get(), readClockMs());
+    // The turn can end between two ticks, but only a recent view shows that the quorum is intact.
+    long remainingMs = computeRemainingMs(lease.get());
+    if (remainingMs > 2 * snapshot.manifest().getTimeouts().tickIntervalMs()
+        || (remainingMs > 0 && context.views().awaitNewerView(snapshot.logSize(), Duration.ofMillis(remainingMs)))) {
+      return;
+    }
+    if (computeRemainingMs(lease.get()) <= 0) {
+      context.publisher().publishMessage(new OverdueMessage(lease.get().number()));
+    }
+  }
+
+  private long computeRemainingMs(Lease lease) {
+    return timer.getOverdueTimeMs(lease, board.hasShuffle(lease)) - readClockMs();
+  }
+
+  private static long readClockMs() {
+    return TimeUnit.NANOSECONDS.toMillis(System.nanoTime());
+  }
+}
