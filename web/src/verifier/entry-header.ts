@@ -22,6 +22,7 @@ const TYPE_NAMES: Record<number, string> = {
   0x29: "plaintexts",
   0x2a: "aggregate_share",
   0x2b: "accusation",
+  0x2c: "overdue",
 };
 const HEADER_BYTE_COUNT = 6;
 

@@ -56,7 +56,11 @@ export class Cascade {
       `${entry.author.name} has a commitment`,
     );
     this.requireUnsealed();
-    requireCheck(this.admitsCommitments(entry.author.committee, closingTime), "premature", "commitments have ended");
+    requireCheck(
+      this.admitsCommitments(entry.author.committee, closingTime),
+      "premature",
+      "commitments have ended",
+    );
     requireDimensions("commitment", entry.commitment, POINT_BYTE_COUNT, rollSize);
     requireDimensions("proof", entry.proofRecords, PROOF_RECORD_BYTE_COUNT, rollSize);
     this.commitments.set(entry.author, new Review(entry, this.election.weakQuorumSize));
@@ -132,16 +136,25 @@ export class Cascade {
     requireReplica(entry);
     requireCheck(!this.turns.isVersion1, "unauthorized", "version 1 has no Overdue entries");
     requireCheck(leaseNumber < this.leaseCount, "premature", `lease ${leaseNumber} is not granted`);
-    requireCheck(this.lease && leaseNumber === this.leaseCount - 1, "obsolete", `lease ${leaseNumber} has ended`);
+    requireCheck(
+      this.lease && leaseNumber === this.leaseCount - 1,
+      "obsolete",
+      `lease ${leaseNumber} has ended`,
+    );
     const { overdueAuthors, holder } = this.lease;
-    requireCheck(!overdueAuthors.has(author), "duplicate", `${author.name} has an Overdue entry for lease ${leaseNumber}`);
+    requireCheck(
+      !overdueAuthors.has(author),
+      "duplicate",
+      `${author.name} has an Overdue entry for lease ${leaseNumber}`,
+    );
     overdueAuthors.add(author);
     if (overdueAuthors.size >= this.election.quorumSize) this.expireLease(holder);
   }
 
   applyTick(addedUptime: number): void {
     this.turns.addUptime(addedUptime, this.isActive() && !this.lease);
-    if (this.lease && this.clock.uptime >= this.lease.expiryUptime) this.expireLease(this.lease.holder);
+    if (this.lease && this.clock.uptime >= this.lease.expiryUptime)
+      this.expireLease(this.lease.holder);
   }
 
   /** Runs after each entry: seals the current list or grants a lease, if the rules allow either. */
@@ -161,7 +174,8 @@ export class Cascade {
     const holder =
       this.findReadyMember(mixer) ?? (needsReplica ? this.findReadyMember(replica) : undefined);
     if (!holder) return;
-    const expiryUptime = this.clock.uptime + this.turns.computeTickExpiryMs(holder, this.ballotCount);
+    const expiryUptime =
+      this.clock.uptime + this.turns.computeTickExpiryMs(holder, this.ballotCount);
     this.lease = { holder, expiryUptime, overdueAuthors: new Set() };
     this.leaseCount++;
   }
@@ -209,7 +223,8 @@ export class Cascade {
     if (this.commitments.get(trustee)?.decision === "rejected") return "excluded";
     if (this.lease?.holder === trustee) return "leased";
     const attempt = this.turns.getAttempt(trustee);
-    const lastTurn = trustee.committee.role === "mixer" && this.turns.isPastDeadline() ? 1 : LAST_REGULAR_TURN;
+    const lastTurn =
+      trustee.committee.role === "mixer" && this.turns.isPastDeadline() ? 1 : LAST_REGULAR_TURN;
     if (
       attempt > MAXIMUM_ATTEMPT ||
       (this.turns.getTurn(trustee) > lastTurn && this.hasFloor(trustee.committee))

@@ -110,7 +110,12 @@ function readBody(
         proof: readProofBytes(reader, readCommitmentProof),
       } as const;
     case 0x24:
-      return { type: "ready", hasWaiver: reader.readOptional(() => true) ?? false, attempt: reader.readUint(1), keepList: readBlob() } as const;
+      return {
+        type: "ready",
+        hasWaiver: reader.readOptional(() => true) ?? false,
+        attempt: reader.readUint(1),
+        keepList: readBlob(),
+      } as const;
     case 0x25:
       return {
         type: "shuffle",

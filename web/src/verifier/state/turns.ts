@@ -31,7 +31,10 @@ export class Turns {
   }
 
   recordExpiry(holder: Trustee): void {
-    this.expiryTimes.set(holder, [...(this.expiryTimes.get(holder) ?? []), this.uptimeSinceCloseMs]);
+    this.expiryTimes.set(holder, [
+      ...(this.expiryTimes.get(holder) ?? []),
+      this.uptimeSinceCloseMs,
+    ]);
     this.moveToBack(holder);
   }
 
@@ -54,7 +57,9 @@ export class Turns {
   }
 
   isPastDeadline(): boolean {
-    return this.uptimeSinceCloseMs > (this.election.manifest.rules?.cascade.deadline_ms ?? Infinity);
+    return (
+      this.uptimeSinceCloseMs > (this.election.manifest.rules?.cascade.deadline_ms ?? Infinity)
+    );
   }
 
   /** Returns the uptime after which a tick expires a new lease of `holder`. */
@@ -70,7 +75,9 @@ export class Turns {
   }
 
   private isLate(trustee: Trustee): boolean {
-    return this.mayWaive(trustee) && this.uptimeSinceCloseMs > this.election.manifest.timeouts.grace_ms;
+    return (
+      this.mayWaive(trustee) && this.uptimeSinceCloseMs > this.election.manifest.timeouts.grace_ms
+    );
   }
 
   private moveToBack(trustee: Trustee): void {

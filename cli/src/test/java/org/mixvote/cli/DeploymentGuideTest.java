@@ -156,7 +156,7 @@ class DeploymentGuideTest {
                 .replace("# rehearsal = false", "rehearsal = true")
                 .replaceAll("\\w+-\\d\\.json", "inbox/identity-$0")
             + "[timeouts]\nround_timeout_ms = 2000\nlease_base_ms = 20000\ngrace_ms = 2000\n"
- + "[cascade]\nfirst_turn_ms = 38000\nsecond_turn_ms = 76000\n");
+            + "[cascade]\nfirst_turn_ms = 38000\nsecond_turn_ms = 76000\n");
   }
 
   /** Voters 0 to 6 say yes, 7 to 9 no, 10 is blank, and 11 abstains. */

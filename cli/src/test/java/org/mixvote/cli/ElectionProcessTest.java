@@ -71,7 +71,12 @@ class ElectionProcessTest {
     Workload workload = createWorkload();
     ClusterSizing sizing = ClusterSizing.forThisMachine(workload.getElection().rollSize(), 4, 4);
     RehearsalElection election =
-        RehearsalElection.create(workload.getElection(), 4, 4, sizing.computeTimeouts(), sizing.computeCascadeSettings());
+        RehearsalElection.create(
+            workload.getElection(),
+            4,
+            4,
+            sizing.computeTimeouts(),
+            sizing.computeCascadeSettings());
     electionId = election.manifest().getElectionId();
     Files.write(
         root.resolve("codes"),

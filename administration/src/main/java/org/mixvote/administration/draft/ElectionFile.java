@@ -1,6 +1,5 @@
 package org.mixvote.administration.draft;
 
-import org.mixvote.election.manifest.CascadeSettings;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.fasterxml.jackson.dataformat.toml.TomlMapper;
 import java.io.IOException;
@@ -18,6 +17,7 @@ import org.mixvote.common.MalformedDataException;
 import org.mixvote.crypto.ballot.AnswerCodec;
 import org.mixvote.election.json.Constraints;
 import org.mixvote.election.json.Json;
+import org.mixvote.election.manifest.CascadeSettings;
 import org.mixvote.election.manifest.Choice;
 import org.mixvote.election.manifest.LocalizedText;
 import org.mixvote.election.manifest.ManifestBuilder;
@@ -111,9 +111,11 @@ public record ElectionFile(ElectionDraft draft, ZoneId openingZone, ZoneId closi
         isRehearsal
             ? RuleSettings.createForRehearsal(openingTime)
             : RuleSettings.createDefault(openingTime);
-    CascadeSettings cascade = CascadeSettings.createDefault(
-        root.getField("roll_size").toInteger(1, Integer.MAX_VALUE),
-        root.getField("mixers").toList(1, MAXIMUM_IDENTITY_FILE_COUNT).size(), isRehearsal);
+    CascadeSettings cascade =
+        CascadeSettings.createDefault(
+            root.getField("roll_size").toInteger(1, Integer.MAX_VALUE),
+            root.getField("mixers").toList(1, MAXIMUM_IDENTITY_FILE_COUNT).size(),
+            isRehearsal);
     return new RuleSettings(
         root.findField("key_deadline")
             .map(value -> parseTime(value).toOffsetDateTime())
@@ -121,14 +123,17 @@ public record ElectionFile(ElectionDraft draft, ZoneId openingZone, ZoneId closi
         root.findField("suspension_window_ms")
             .map(value -> (long) value.toInteger(0, Integer.MAX_VALUE))
             .orElse(defaults.suspensionWindowMs()),
-        root.findField("cascade").map(value -> applyOverrides(value, cascade, CascadeSettings.class)).orElse(cascade),
+        root.findField("cascade")
+            .map(value -> applyOverrides(value, cascade, CascadeSettings.class))
+            .orElse(cascade),
         root.findField("embargo_time")
             .map(value -> parseTime(value).toOffsetDateTime())
             .orElse(null));
   }
 
   /** Returns {@code defaults}, a record of integers, with the values of {@code overrides}. */
-  private static <T extends Record> T applyOverrides(Document overrides, T defaults, Class<T> type) {
+  private static <T extends Record> T applyOverrides(
+      Document overrides, T defaults, Class<T> type) {
     ObjectNode values = Json.decode(Json.encode(defaults), ObjectNode.class);
     List<String> keys = values.properties().stream().map(Map.Entry::getKey).toList();
     overrides.requireKnownKeys(keys);

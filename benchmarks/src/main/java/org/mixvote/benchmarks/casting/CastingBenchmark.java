@@ -1,6 +1,5 @@
 package org.mixvote.benchmarks.casting;
 
-import org.mixvote.election.manifest.CascadeSettings;
 import static org.mixvote.benchmarks.casting.CastingPhases.PEAK_RATE;
 
 import io.vertx.core.Vertx;
@@ -18,6 +17,7 @@ import java.util.stream.Stream;
 import org.mixvote.client.board.BoardConnection;
 import org.mixvote.client.status.ElectionStatus;
 import org.mixvote.client.voting.VoterClient;
+import org.mixvote.election.manifest.CascadeSettings;
 import org.mixvote.election.manifest.Timeouts;
 import org.mixvote.election.participant.AddressBook;
 import org.mixvote.election.participant.TrusteeId;
@@ -120,7 +120,8 @@ public final class CastingBenchmark implements AutoCloseable {
         new WorkloadElection(rollSize, true, 0, false, 0, questions),
         replicaCount,
         MIXER_COUNT,
-        Timeouts.DEFAULT, CascadeSettings.BASE);
+        Timeouts.DEFAULT,
+        CascadeSettings.BASE);
   }
 
   private void runRemoteCluster(AddressBook addresses) throws IOException, InterruptedException {

@@ -61,7 +61,10 @@ final class InteractiveDemo {
             SampleReferendum.listQuestions(),
             sizing.rollSize(),
             RehearsalElection.createRules(
-                /* revotingAllowed= */ true, /* revoteIntervalMs= */ 0, sizing.computeTimeouts(), sizing.computeCascadeSettings()),
+                /* revotingAllowed= */ true,
+                /* revoteIntervalMs= */ 0,
+                sizing.computeTimeouts(),
+                sizing.computeCascadeSettings()),
             sizing.replicaCount(),
             sizing.mixerCount());
     Files.write(directory.getVotingPageFile(), page.toBytes());

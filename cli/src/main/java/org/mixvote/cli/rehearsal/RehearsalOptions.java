@@ -1,6 +1,5 @@
 package org.mixvote.cli.rehearsal;
 
-import org.mixvote.election.manifest.CascadeSettings;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -11,6 +10,7 @@ import org.mixvote.cli.OutputOptions;
 import org.mixvote.cli.TallyText;
 import org.mixvote.cli.UsageException;
 import org.mixvote.client.status.ElectionStatus;
+import org.mixvote.election.manifest.CascadeSettings;
 import org.mixvote.election.manifest.Manifest;
 import org.mixvote.election.manifest.Timeouts;
 import org.mixvote.election.participant.AddressBook;
@@ -83,7 +83,10 @@ final class RehearsalOptions {
             replicaCount,
             mixerCount,
             addresses == null ? sizing.computeTimeouts() : Timeouts.DEFAULT,
- addresses == null ? sizing.computeCascadeSettings() : CascadeSettings.createDefault(sizing.rollSize(), mixerCount, /* isRehearsal= */ true));
+            addresses == null
+                ? sizing.computeCascadeSettings()
+                : CascadeSettings.createDefault(
+                    sizing.rollSize(), mixerCount, /* isRehearsal= */ true));
     progress.reportStep("election id " + election.manifest().getElectionId());
     Duration stallTimeout = getStallTimeout(sizing);
     RehearsalReport report;

@@ -1,6 +1,5 @@
 package org.mixvote.client.board;
 
-import org.mixvote.election.entry.ShuffleMessage;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.Collections;
@@ -10,6 +9,7 @@ import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import org.mixvote.election.entry.ShuffleMessage;
 import org.mixvote.tlog.checkpoint.CheckpointVerifier;
 import org.mixvote.tlog.checkpoint.Receipt;
 import org.mixvote.transport.Futures;

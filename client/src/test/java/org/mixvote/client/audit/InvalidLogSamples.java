@@ -1,6 +1,5 @@
 package org.mixvote.client.audit;
 
-import org.mixvote.election.entry.OverdueMessage;
 import static org.mixvote.client.audit.FalseProofSamples.flipBit;
 import static org.mixvote.client.audit.SampleElection.TALLY;
 import static org.mixvote.election.participant.TrusteeId.ofMixer;
@@ -23,6 +22,7 @@ import org.mixvote.crypto.credential.CredentialKey;
 import org.mixvote.crypto.schnorr.SchnorrProof;
 import org.mixvote.election.entry.BallotEntry;
 import org.mixvote.election.entry.DealMessage;
+import org.mixvote.election.entry.OverdueMessage;
 import org.mixvote.election.entry.ReissueEntry;
 import org.mixvote.election.entry.Reschedule;
 import org.mixvote.election.entry.ResultMessage;
@@ -179,10 +179,18 @@ final class InvalidLogSamples {
             "entry.premature"),
         startLeased(
             "shuffle-after-expiry",
-            (run, _) -> IntStream.range(0, 3).forEach(index -> run.insertMessage(ofReplica(index), new OverdueMessage(0))),
+            (run, _) ->
+                IntStream.range(0, 3)
+                    .forEach(index -> run.insertMessage(ofReplica(index), new OverdueMessage(0))),
             "entry.obsolete"),
-        startLeased("overdue-by-mixer", (run, _) -> run.insertMessage(ofMixer(1), new OverdueMessage(0)), "entry.unauthorized"),
-        startLeased("overdue-before-lease", (run, _) -> run.insertMessage(ofReplica(1), new OverdueMessage(1)), "entry.premature"),
+        startLeased(
+            "overdue-by-mixer",
+            (run, _) -> run.insertMessage(ofMixer(1), new OverdueMessage(0)),
+            "entry.unauthorized"),
+        startLeased(
+            "overdue-before-lease",
+            (run, _) -> run.insertMessage(ofReplica(1), new OverdueMessage(1)),
+            "entry.premature"),
         startLeased(
             "invalid-point-in-proof", InvalidLogSamples::signInvalidProofPoint, "entry.malformed"),
         startLeased(

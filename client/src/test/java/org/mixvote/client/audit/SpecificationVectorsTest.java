@@ -1,7 +1,5 @@
 package org.mixvote.client.audit;
 
-import java.util.function.UnaryOperator;
-import org.mixvote.election.entry.ReadyMessage;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.mixvote.election.participant.TrusteeId.ofMixer;
 import static org.mixvote.election.participant.TrusteeId.ofReplica;
@@ -14,6 +12,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.function.UnaryOperator;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.mixvote.audit.AuditReport;
@@ -21,6 +20,7 @@ import org.mixvote.audit.AuditedElection;
 import org.mixvote.client.board.BoardSource;
 import org.mixvote.common.Directories;
 import org.mixvote.common.Hash;
+import org.mixvote.election.entry.ReadyMessage;
 import org.mixvote.election.json.Json;
 import org.mixvote.election.result.QuestionTally;
 import org.mixvote.election.result.Tally;
@@ -78,7 +78,9 @@ class SpecificationVectorsTest {
     run.driver.closePolls();
     run.trustees.acquireLease(ofMixer(0));
     run.driver.expireLease();
-    run.driver.postMessage(ofMixer(0), new ReadyMessage(2, run.driver.getCascade().findKeepList(ofMixer(0)).orElseThrow()));
+    run.driver.postMessage(
+        ofMixer(0),
+        new ReadyMessage(2, run.driver.getCascade().findKeepList(ofMixer(0)).orElseThrow()));
     run.trustees.decideShuffle(run.trustees.createShuffle(UnaryOperator.identity()), true);
     run.finishDecryption();
     run.trustees.postAccusation(ofReplica(0), ofMixer(2), 0);

@@ -22,34 +22,51 @@ final class TurnSamples {
   private TurnSamples() {}
 
   static ManifestBuilder applyDefaults(ManifestBuilder builder) {
-    return builder.setRuleSettings(TestElection.RULE_SETTINGS.withCascade(
-        CascadeSettings.createDefault(SampleElection.ROLL_SIZE, 4, /* isRehearsal= */ false)));
+    return builder.setRuleSettings(
+        TestElection.RULE_SETTINGS.withCascade(
+            CascadeSettings.createDefault(SampleElection.ROLL_SIZE, 4, /* isRehearsal= */ false)));
   }
 
   static List<Sample> listInvalidSamples() {
     return List.of(
-        startAtFloor("commitment-after-cut-off",
-            run -> run.insertMessage(LAST_MIXER, run.trustees.createCommitment(LAST_MIXER)), "entry.premature")
+        startAtFloor(
+                "commitment-after-cut-off",
+                run -> run.insertMessage(LAST_MIXER, run.trustees.createCommitment(LAST_MIXER)),
+                "entry.premature")
             .withSettings(TurnSamples::applyDefaults),
-        startAtFloor("ready-after-deadline", run -> {
+        startAtFloor(
+            "ready-after-deadline",
+            run -> {
               acceptCommitment(run, LAST_MIXER);
               run.driver.advanceUptime(TestElection.RULE_SETTINGS.cascade().deadlineMs() + 1);
               run.insertMessage(LAST_MIXER, createReady(run, LAST_MIXER, false, 1));
-            }, "entry.limit_reached"),
-        startAtFloor("second-ready-after-late-ready", run -> {
+            },
+            "entry.limit_reached"),
+        startAtFloor(
+            "second-ready-after-late-ready",
+            run -> {
               run.driver.advanceUptime(GRACE_MS + 1);
               run.trustees.acquireLease(LAST_MIXER);
               run.driver.expireLease();
               run.insertMessage(LAST_MIXER, createReady(run, LAST_MIXER, false, 2));
-            }, "entry.limit_reached"),
-        startAtFloor("waiver-in-version-1", run -> {
-              acceptCommitment(run, LAST_MIXER);
-              run.insertMessage(LAST_MIXER, createReady(run, LAST_MIXER, true, 1));
-            }, "entry.invalid_content").withSettings(builder -> builder.setRuleSettings(null)),
-        startAtFloor("overdue-in-version-1", run -> {
-              run.trustees.acquireLease(LAST_MIXER);
-              run.insertMessage(ofReplica(0), new OverdueMessage(3));
-            }, "entry.unauthorized").withSettings(builder -> builder.setRuleSettings(null)));
+            },
+            "entry.limit_reached"),
+        startAtFloor(
+                "waiver-in-version-1",
+                run -> {
+                  acceptCommitment(run, LAST_MIXER);
+                  run.insertMessage(LAST_MIXER, createReady(run, LAST_MIXER, true, 1));
+                },
+                "entry.invalid_content")
+            .withSettings(builder -> builder.setRuleSettings(null)),
+        startAtFloor(
+                "overdue-in-version-1",
+                run -> {
+                  run.trustees.acquireLease(LAST_MIXER);
+                  run.insertMessage(ofReplica(0), new OverdueMessage(3));
+                },
+                "entry.unauthorized")
+            .withSettings(builder -> builder.setRuleSettings(null)));
   }
 
   /**
@@ -73,25 +90,31 @@ final class TurnSamples {
   }
 
   /** Runs {@code script} once all mixers but the last have shuffled. */
-  private static Sample startAtFloor(String name, Consumer<SampleElection> script, String checkName) {
-    return Sample.ofStart(name, run -> {
-      run.finishCasting();
-      run.trustees.runHonestSteps(0, 3);
-      script.accept(run);
-      if (run.driver.getCascade().getLease().isPresent()) {
-        run.driver.expireLease();
-      }
-      run.driver.advanceUptime(GRACE_MS);
-      run.runHonestStep(ofReplica(0));
-      run.runHonestStep(ofReplica(1));
-    }, checkName);
+  private static Sample startAtFloor(
+      String name, Consumer<SampleElection> script, String checkName) {
+    return Sample.ofStart(
+        name,
+        run -> {
+          run.finishCasting();
+          run.trustees.runHonestSteps(0, 3);
+          script.accept(run);
+          if (run.driver.getCascade().getLease().isPresent()) {
+            run.driver.expireLease();
+          }
+          run.driver.advanceUptime(GRACE_MS);
+          run.runHonestStep(ofReplica(0));
+          run.runHonestStep(ofReplica(1));
+        },
+        checkName);
   }
 
   private static void acceptCommitment(SampleElection run, TrusteeId author) {
     run.trustees.decideCommitment(author, run.trustees.createCommitment(author), true);
   }
 
-  private static ReadyMessage createReady(SampleElection run, TrusteeId author, boolean hasWaiver, int attempt) {
-    return new ReadyMessage(hasWaiver, attempt, run.trustees.storeRecords(run.trustees.createKeepList(author)));
+  private static ReadyMessage createReady(
+      SampleElection run, TrusteeId author, boolean hasWaiver, int attempt) {
+    return new ReadyMessage(
+        hasWaiver, attempt, run.trustees.storeRecords(run.trustees.createKeepList(author)));
   }
 }

@@ -65,7 +65,8 @@ final class ValidSamples {
         Sample.of("version-1", RuleSamples::runVersion1Rules, "replica 3: dkg.share")
             .withSettings(builder -> builder.setRuleSettings(null)),
         RuleSamples.createEmbargoSample("extended-embargo", _ -> {}),
-        Sample.ofStart("waived-and-late-turns", TurnSamples::runWaivedAndLateTurns).withSettings(TurnSamples::applyDefaults),
+        Sample.ofStart("waived-and-late-turns", TurnSamples::runWaivedAndLateTurns)
+            .withSettings(TurnSamples::applyDefaults),
         Sample.of("suspension-timeout", RuleSamples::expireSuspension),
         Sample.of("early-close-of-suspended-rehearsal", RuleSamples::closeSuspendedRehearsal)
             .withSettings(builder -> builder.setRehearsal(true)),

@@ -12,7 +12,8 @@ import org.mixvote.tlog.blob.StoredBlob;
  * @param attempt one more than the number of the author's expired leases
  * @param keepList shrinks the author's commitment to the ballot count; the same at every attempt
  */
-public record ReadyMessage(boolean hasWaiver, int attempt, StoredBlob keepList) implements TrusteeMessage {
+public record ReadyMessage(boolean hasWaiver, int attempt, StoredBlob keepList)
+    implements TrusteeMessage {
   public ReadyMessage(int attempt, StoredBlob keepList) {
     this(false, attempt, keepList);
   }

@@ -133,7 +133,11 @@ public final class ManifestBuilder {
   private ManifestDocument createDocument(ManifestDocument.SignedRoll signedRoll) {
     OffsetDateTime opening = requireSetting("opening_time", openingTime);
     RuleSettings settings =
-        hasDefaultRuleSettings ? RuleSettings.createDefault(opening).withCascade(CascadeSettings.createDefault(signedRoll.size(), mixers.size(), rehearsal)) : ruleSettings;
+        hasDefaultRuleSettings
+            ? RuleSettings.createDefault(opening)
+                .withCascade(
+                    CascadeSettings.createDefault(signedRoll.size(), mixers.size(), rehearsal))
+            : ruleSettings;
     return new ManifestDocument(
         ElectionRules.getFormatVersion(settings),
         requireSetting("nonce", nonce),

@@ -17,7 +17,10 @@ import org.mixvote.common.MalformedDataException;
  * @param embargoTime if present, the time before which nothing is decrypted
  */
 public record RuleSettings(
-    OffsetDateTime keyDeadline, long suspensionWindowMs, CascadeSettings cascade, @Nullable OffsetDateTime embargoTime) {
+    OffsetDateTime keyDeadline,
+    long suspensionWindowMs,
+    CascadeSettings cascade,
+    @Nullable OffsetDateTime embargoTime) {
   public static final long DEFAULT_SUSPENSION_WINDOW_MS = Duration.ofMinutes(15).toMillis();
 
   private static final Duration DEFAULT_KEY_LEAD_TIME = Duration.ofDays(2);
@@ -29,7 +32,10 @@ public record RuleSettings(
   /** Returns the defaults of a binding election, with {@link CascadeSettings#BASE}. */
   public static RuleSettings createDefault(OffsetDateTime openingTime) {
     return new RuleSettings(
-        openingTime.minus(DEFAULT_KEY_LEAD_TIME), DEFAULT_SUSPENSION_WINDOW_MS, CascadeSettings.BASE, null);
+        openingTime.minus(DEFAULT_KEY_LEAD_TIME),
+        DEFAULT_SUSPENSION_WINDOW_MS,
+        CascadeSettings.BASE,
+        null);
   }
 
   /** Returns the defaults of a rehearsal, whose ceremony steps can time out from now on. */

@@ -12,7 +12,8 @@ import static org.mixvote.election.json.Constraints.requireRange;
  * @param maximumTickGapMs the most that one interval between ticks adds to the board's uptime
  * @param ceremonyTimeoutMs how long a ceremony step waits for the others once it has its floor
  * @param leaseBaseMs the constant part of the combination timeout, and of a version 1 lease
- * @param leaseMicrosecondsPerBallot the part of a version 1 lease that is proportional to the ballot count; the combination timeout has half of it
+ * @param leaseMicrosecondsPerBallot the part of a version 1 lease that is proportional to the
+ *     ballot count; the combination timeout has half of it
  * @param graceMs how long the cascade waits for an absent mixer
  */
 public record Timeouts(

@@ -181,7 +181,9 @@ public record ElectionSnapshot(
       return List.of();
     }
     if (!commitments.containsKey(trustee)) {
-      return admitsCommitments(trustee.role()) ? BlobShape.ofCommitment(manifest.getRollSize()) : List.of();
+      return admitsCommitments(trustee.role())
+          ? BlobShape.ofCommitment(manifest.getRollSize())
+          : List.of();
     }
     if (findReadyAttempt(trustee).isPresent()) {
       return BlobShape.ofReady(manifest.getRollSize());

@@ -1,8 +1,5 @@
 package org.mixvote.election.state;
 
-import org.mixvote.election.entry.ShuffleMessage;
-import org.mixvote.election.state.cascade.Cascade;
-import org.mixvote.election.state.cascade.Lease;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
@@ -16,11 +13,14 @@ import org.mixvote.crypto.dkg.Complaint;
 import org.mixvote.election.entry.BallotEntry;
 import org.mixvote.election.entry.ComplaintMessage;
 import org.mixvote.election.entry.ElectionEntry;
+import org.mixvote.election.entry.ShuffleMessage;
 import org.mixvote.election.entry.TrusteeEntry;
 import org.mixvote.election.manifest.Manifest;
 import org.mixvote.election.manifest.Roll;
 import org.mixvote.election.state.ballots.BallotBox;
 import org.mixvote.election.state.ballots.PackedCredentialTable;
+import org.mixvote.election.state.cascade.Cascade;
+import org.mixvote.election.state.cascade.Lease;
 import org.mixvote.election.state.rejection.Rejection;
 import org.mixvote.tlog.merkle.MerkleHash;
 

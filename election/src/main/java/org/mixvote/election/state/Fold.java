@@ -1,6 +1,5 @@
 package org.mixvote.election.state;
 
-import org.mixvote.election.entry.OverdueMessage;
 import static org.mixvote.election.state.rejection.RejectedEntryException.rejectIf;
 import static org.mixvote.election.state.rejection.RejectionCode.DUPLICATE;
 import static org.mixvote.election.state.rejection.RejectionCode.INVALID_CONTENT;
@@ -29,6 +28,7 @@ import org.mixvote.election.entry.DecryptionShareMessage;
 import org.mixvote.election.entry.ElectionEntry;
 import org.mixvote.election.entry.EmbargoExtensionEntry;
 import org.mixvote.election.entry.Logged;
+import org.mixvote.election.entry.OverdueMessage;
 import org.mixvote.election.entry.PlaintextsMessage;
 import org.mixvote.election.entry.ReadyMessage;
 import org.mixvote.election.entry.ReissueEntry;
@@ -264,7 +264,8 @@ final class Fold {
     rejectIf(
         !toSnapshot().admitsCommitments(entry.author().role()),
         PREMATURE,
-        () -> "commitments have ended, unless the close is postponed or the shuffle floor needs more");
+        () ->
+            "commitments have ended, unless the close is postponed or the shuffle floor needs more");
     BlobShape.requireShapes(entry.message(), BlobShape.ofCommitment(manifest.getRollSize()));
     putCommitment(Review.createPending(VerdictSubject.COMMITMENT, entry));
   }

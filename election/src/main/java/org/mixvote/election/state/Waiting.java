@@ -117,12 +117,18 @@ public record Waiting(List<TrusteeId> trustees, long sinceTimeMs, String nextSte
 
   private static Waiting describeIdleCascade(ElectionSnapshot snapshot, Cascade cascade) {
     boolean needsReplicas = cascade.needsReplicaShuffle();
-    List<TrusteeId> absentTrustees = selectTrustees(
+    List<TrusteeId> absentTrustees =
+        selectTrustees(
             snapshot,
             trustee ->
                 (trustee.isMixer() || needsReplicas)
                     && cascade.getStatus(trustee) == CascadeStatus.ABSENT);
-    long graceMs = absentTrustees.stream().filter(TrusteeId::isMixer).mapToLong(cascade::getRemainingGraceMs).max().orElse(0);
+    long graceMs =
+        absentTrustees.stream()
+            .filter(TrusteeId::isMixer)
+            .mapToLong(cascade::getRemainingGraceMs)
+            .max()
+            .orElse(0);
     String condition =
         graceMs > 0
             ? "absent mixers have %s ms of grace left".formatted(graceMs)
@@ -130,7 +136,8 @@ public record Waiting(List<TrusteeId> trustees, long sinceTimeMs, String nextSte
                 .formatted(
                     snapshot.manifest().getCommittee(Role.MIXER).shuffleFloor(),
                     snapshot.manifest().getCommittee(Role.REPLICA).shuffleFloor());
-    return new Waiting(absentTrustees,
+    return new Waiting(
+        absentTrustees,
         cascade.getStepStartTimeMs(),
         "the first awaited trustee to be ready gets the lease; " + condition);
   }

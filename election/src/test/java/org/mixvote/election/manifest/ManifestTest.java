@@ -54,7 +54,8 @@ class ManifestTest {
     assertThat(manifest.isRevotingAllowed()).isTrue();
     assertThat(manifest.getMinimumBallotCount()).isEqualTo(10);
     assertThat(manifest.getRevoteIntervalMs()).isEqualTo(10_000);
-    CascadeRules cascade = new CascadeRules(13_000, 19_000, 0, 5, 30_000, 420_000, 0, false, false, true);
+    CascadeRules cascade =
+        new CascadeRules(13_000, 19_000, 0, 5, 30_000, 420_000, 0, false, false, true);
     RuleSettings defaults = RuleSettings.createDefault(TestElection.OPENING_TIME);
     long keyDeadlineMs = TestElection.OPENING_TIME.minusDays(2).toInstant().toEpochMilli();
     assertThat(election.createBuilder().setRuleSettings(defaults).build().getRules())
@@ -64,9 +65,11 @@ class ManifestTest {
 
   @Test
   void cascadeDefaultsGrowWithTheElectionAndNeverShrink() {
-    assertThat(CascadeSettings.createDefault(50, 3, false)).isEqualTo(new CascadeSettings(13_000, 19_000, 420_000, 50));
+    assertThat(CascadeSettings.createDefault(50, 3, false))
+        .isEqualTo(new CascadeSettings(13_000, 19_000, 420_000, 50));
     assertThat(CascadeSettings.createDefault(4_000_000, 40, true)).isEqualTo(CascadeSettings.BASE);
-    assertThat(CascadeSettings.createDefault(8_000_000, 80, false)).isEqualTo(new CascadeSettings(26_000, 38_000, 1_680_000, 8_000_000));
+    assertThat(CascadeSettings.createDefault(8_000_000, 80, false))
+        .isEqualTo(new CascadeSettings(26_000, 38_000, 1_680_000, 8_000_000));
   }
 
   @Test
@@ -78,7 +81,8 @@ class ManifestTest {
     assertThat(new String(bytes, UTF_8))
         .startsWith("{\"format_version\":1,")
         .contains("\"grace_ms\":30000},\"replicas\":");
-    CascadeRules cascade = new CascadeRules(18_000, 36_000, 8, 3, 30_000, Long.MAX_VALUE, 0, true, true, false);
+    CascadeRules cascade =
+        new CascadeRules(18_000, 36_000, 8, 3, 30_000, Long.MAX_VALUE, 0, true, true, false);
     assertThat(Manifest.decode(bytes).getRules())
         .isEqualTo(new ElectionRules(0, false, Long.MAX_VALUE, 0, cascade, false, 0));
     assertRefused(

@@ -41,15 +41,25 @@ class CascadeCoalitionTest {
   /** The goal of 600 s, less 42 s for the decryption. */
   private static final long MAXIMUM_SEAL_TIME_MS = 558_000;
 
-  private static final TestElection ELECTION = new TestElection(7, 40, Scenarios.ROLL_SIZE, Scenarios::applySettings);
+  private static final TestElection ELECTION =
+      new TestElection(7, 40, Scenarios.ROLL_SIZE, Scenarios::applySettings);
   private static final PlaceholderMessages PLACEHOLDERS = new PlaceholderMessages(ELECTION);
-  private static final StoredBlob KEEP_LIST = PLACEHOLDERS.createWaiver(TrusteeId.ofMixer(0)).keepList();
-  private static final ShuffleMessage SHUFFLE = PLACEHOLDERS.createShuffle(
-      new Lease(0, TrusteeId.ofMixer(0), 1, Hash.compute(), 0, 0, 0, 0), Scenarios.BALLOT_COUNT);
-  private static final ElectionSnapshot CLOSED = new ElectionDriver(ELECTION, Scenarios.createClosedLog(ELECTION)).getSnapshot();
+  private static final StoredBlob KEEP_LIST =
+      PLACEHOLDERS.createWaiver(TrusteeId.ofMixer(0)).keepList();
+  private static final ShuffleMessage SHUFFLE =
+      PLACEHOLDERS.createShuffle(
+          new Lease(0, TrusteeId.ofMixer(0), 1, Hash.compute(), 0, 0, 0, 0),
+          Scenarios.BALLOT_COUNT);
+  private static final ElectionSnapshot CLOSED =
+      new ElectionDriver(ELECTION, Scenarios.createClosedLog(ELECTION)).getSnapshot();
 
   /** A colluder stalls until attempt {@code shuffleAttempt}, and shuffles as that turn ends. */
-  private record Strategy(long firstReadyDelayMs, long laterReadyDelayMs, boolean hasWaiver, int shuffleAttempt, boolean isValid) {}
+  private record Strategy(
+      long firstReadyDelayMs,
+      long laterReadyDelayMs,
+      boolean hasWaiver,
+      int shuffleAttempt,
+      boolean isValid) {}
 
   private static final Strategy HONEST = new Strategy(4000, 0, false, 1, true);
 
@@ -61,7 +71,8 @@ class CascadeCoalitionTest {
   @Property(tries = 100, seed = "1", shrinking = ShrinkingMode.OFF)
   void noCoalitionExceedsTheBoundOrRemovesAnHonestMixer(@ForAll long seed) {
     Random random = new Random(seed);
-    List<Strategy> strategies = List.of(drawStrategy(random), drawStrategy(random), drawStrategy(random));
+    List<Strategy> strategies =
+        List.of(drawStrategy(random), drawStrategy(random), drawStrategy(random));
     int strategyCount = 1 + random.nextInt(strategies.size());
     colluders.clear();
     for (Role role : List.of(Role.MIXER, Role.REPLICA)) {
@@ -86,9 +97,12 @@ class CascadeCoalitionTest {
 
   private static Strategy drawStrategy(Random random) {
     List<Long> readyDelaysMs = List.of(0L, 30_000L, 30_400L, 420_000L, random.nextLong(500_000));
-    return new Strategy(readyDelaysMs.get(random.nextInt(readyDelaysMs.size())),
+    return new Strategy(
+        readyDelaysMs.get(random.nextInt(readyDelaysMs.size())),
         random.nextBoolean() ? 29_600 : random.nextLong(60_000),
-        random.nextInt(4) == 0, 1 + random.nextInt(3), random.nextBoolean());
+        random.nextInt(4) == 0,
+        1 + random.nextInt(3),
+        random.nextBoolean());
   }
 
   /** Returns the time of the seal. Runs on {@link Cascade} alone, to need no signatures. */
@@ -96,7 +110,8 @@ class CascadeCoalitionTest {
     cascade = CLOSED.cascade().orElseThrow();
     clock = BoardClock.INITIAL;
     List<TrusteeId> trustees = ELECTION.getManifest().getTrustees();
-    trustees.forEach(trustee -> readyTimesMs.put(trustee, getStrategy(trustee).firstReadyDelayMs()));
+    trustees.forEach(
+        trustee -> readyTimesMs.put(trustee, getStrategy(trustee).firstReadyDelayMs()));
     while (cascade.getSealedListHash().isEmpty()) {
       long timeMs = clock.timeMs() + TICK_MS;
       assertThat(timeMs).isLessThanOrEqualTo(MAXIMUM_SEAL_TIME_MS);
@@ -106,9 +121,14 @@ class CascadeCoalitionTest {
       cascade.getLease().ifPresent(this::endLeaseIfDue);
       cascade.getPendingShuffle().ifPresent(this::postVerdictsIfDue);
     }
-    List<TrusteeId> authors = cascade.getAcceptedShuffles().stream().map(Review::getAuthor).toList();
-    assertThat(authors).doesNotHaveDuplicates()
-        .containsAll(getMembers(Role.MIXER).stream().filter(mixer -> !colluders.containsKey(mixer)).toList());
+    List<TrusteeId> authors =
+        cascade.getAcceptedShuffles().stream().map(Review::getAuthor).toList();
+    assertThat(authors)
+        .doesNotHaveDuplicates()
+        .containsAll(
+            getMembers(Role.MIXER).stream()
+                .filter(mixer -> !colluders.containsKey(mixer))
+                .toList());
     if (!authors.containsAll(getMembers(Role.MIXER))) {
       assertThat(authors).filteredOn(author -> !author.isMixer()).hasSize(3);
     }
@@ -118,10 +138,16 @@ class CascadeCoalitionTest {
   private void postReadyIfDue(TrusteeId trustee) {
     if (clock.timeMs() >= readyTimesMs.getOrDefault(trustee, Long.MAX_VALUE)) {
       readyTimesMs.remove(trustee);
-      cascade.findReadyAttempt(trustee).ifPresent(attempt -> {
-        boolean hasWaiver = getStrategy(trustee).hasWaiver() && trustee.isMixer() && attempt == 1;
-        cascade = cascade.withReady(trustee, new ReadyMessage(hasWaiver, attempt, KEEP_LIST), clock);
-      });
+      cascade
+          .findReadyAttempt(trustee)
+          .ifPresent(
+              attempt -> {
+                boolean hasWaiver =
+                    getStrategy(trustee).hasWaiver() && trustee.isMixer() && attempt == 1;
+                cascade =
+                    cascade.withReady(
+                        trustee, new ReadyMessage(hasWaiver, attempt, KEEP_LIST), clock);
+              });
     }
   }
 
@@ -131,8 +157,16 @@ class CascadeCoalitionTest {
     long expiryMs = lease.durationMs() + EXPIRY_DELAY_MS;
     long shuffleMs = colluders.containsKey(lease.holder()) ? expiryMs : HONEST_SHUFFLE_MS;
     if (elapsedMs >= shuffleMs && lease.attempt() >= strategy.shuffleAttempt()) {
-      cascade = cascade.withShuffle(createEntry(lease.holder(),
-          new ShuffleMessage(lease.attempt(), lease.inputHash(), SHUFFLE.output(), SHUFFLE.reply(), SHUFFLE.proof())));
+      cascade =
+          cascade.withShuffle(
+              createEntry(
+                  lease.holder(),
+                  new ShuffleMessage(
+                      lease.attempt(),
+                      lease.inputHash(),
+                      SHUFFLE.output(),
+                      SHUFFLE.reply(),
+                      SHUFFLE.proof())));
     } else if (elapsedMs >= expiryMs) {
       for (TrusteeId replica : getMembers(Role.REPLICA).subList(0, 5)) {
         cascade = cascade.withOverdue(replica, lease.number(), clock);
@@ -143,9 +177,11 @@ class CascadeCoalitionTest {
 
   private void postVerdictsIfDue(Review<ShuffleMessage> review) {
     if (clock.timeMs() >= review.entry().timeMs() + VERDICT_MS) {
-      Optional<String> failedCheck = getStrategy(review.getAuthor()).isValid() ? Optional.empty() : Optional.of("test.check");
+      Optional<String> failedCheck =
+          getStrategy(review.getAuthor()).isValid() ? Optional.empty() : Optional.of("test.check");
       for (TrusteeId replica : getMembers(Role.REPLICA).subList(0, 3)) {
-        cascade = cascade.withVerdict(createEntry(replica, review.createVerdict(failedCheck)), clock);
+        cascade =
+            cascade.withVerdict(createEntry(replica, review.createVerdict(failedCheck)), clock);
       }
     }
   }

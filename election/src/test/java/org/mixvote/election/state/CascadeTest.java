@@ -127,7 +127,10 @@ class CascadeTest {
       durationsSeconds.add(driver.getLease().durationMs() / 1000);
       driver.expireLease();
     }
-    assertThat(durationsSeconds).hasSize(100).startsWith(13L, 19L, 38L, 76L, 152L, 304L, 608L, 608L).endsWith(608L);
+    assertThat(durationsSeconds)
+        .hasSize(100)
+        .startsWith(13L, 19L, 38L, 76L, 152L, 304L, 608L, 608L)
+        .endsWith(608L);
   }
 
   @Test

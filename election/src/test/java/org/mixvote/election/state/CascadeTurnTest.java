@@ -79,10 +79,12 @@ class CascadeTurnTest {
 
   @Test
   void onlyAMixersFirstReadyHasAWaiver() {
-    assertThat(driver.findRejection(ofReplica(0), PLACEHOLDERS.createWaiver(ofReplica(0)))).contains(INVALID_CONTENT);
+    assertThat(driver.findRejection(ofReplica(0), PLACEHOLDERS.createWaiver(ofReplica(0))))
+        .contains(INVALID_CONTENT);
     driver.postReady(ofMixer(0));
     driver.expireLease();
-    ReadyMessage second = new ReadyMessage(true, 2, PLACEHOLDERS.createWaiver(ofMixer(0)).keepList());
+    ReadyMessage second =
+        new ReadyMessage(true, 2, PLACEHOLDERS.createWaiver(ofMixer(0)).keepList());
     assertThat(driver.findRejection(ofMixer(0), second)).contains(INVALID_CONTENT);
   }
 
@@ -117,7 +119,8 @@ class CascadeTurnTest {
     MIXERS.subList(0, 4).forEach(driver::postReady);
     driver.advanceUptime(420_001);
     MIXERS.subList(0, 4).forEach(mixer -> completeTurn(mixer, 13_000));
-    assertThat(driver.findRejection(ofMixer(4), PLACEHOLDERS.createReady(ofMixer(4), 1))).contains(LIMIT_REACHED);
+    assertThat(driver.findRejection(ofMixer(4), PLACEHOLDERS.createReady(ofMixer(4), 1)))
+        .contains(LIMIT_REACHED);
   }
 
   @Test

@@ -18,8 +18,12 @@ import org.mixvote.election.testing.PlaceholderMessages;
 import org.mixvote.election.testing.TestElection;
 
 class CommitmentCutOffTest {
-  private static final TestElection ELECTION = Scenarios.createElection(builder -> builder.setRuleSettings(
-      TestElection.RULE_SETTINGS.withCascade(CascadeSettings.createDefault(Scenarios.ROLL_SIZE, 5, false))));
+  private static final TestElection ELECTION =
+      Scenarios.createElection(
+          builder ->
+              builder.setRuleSettings(
+                  TestElection.RULE_SETTINGS.withCascade(
+                      CascadeSettings.createDefault(Scenarios.ROLL_SIZE, 5, false))));
 
   private final ElectionDriver driver = new ElectionDriver(ELECTION);
 
@@ -37,7 +41,9 @@ class CommitmentCutOffTest {
     driver.advanceUptime(1);
     assertAdmission(ofMixer(4), false);
     assertAdmission(ofReplica(0), true);
-    driver.appendEntry(ELECTION.signReschedule(new Reschedule(0, schedule.openingTimeMs(), schedule.closingTimeMs() + 1)));
+    driver.appendEntry(
+        ELECTION.signReschedule(
+            new Reschedule(0, schedule.openingTimeMs(), schedule.closingTimeMs() + 1)));
     assertAdmission(ofMixer(4), true);
   }
 
@@ -71,7 +77,9 @@ class CommitmentCutOffTest {
   }
 
   private void assertAdmission(TrusteeId author, boolean isExpected) {
-    assertThat(driver.findRejection(author, new PlaceholderMessages(ELECTION).createCommitment(author)))
+    assertThat(
+            driver.findRejection(
+                author, new PlaceholderMessages(ELECTION).createCommitment(author)))
         .isEqualTo(isExpected ? Optional.empty() : Optional.of(RejectionCode.PREMATURE));
     assertThat(driver.getSnapshot().getAllowedUploads(author)).hasSize(isExpected ? 2 : 0);
   }

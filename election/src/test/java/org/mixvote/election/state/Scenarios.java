@@ -1,8 +1,8 @@
 package org.mixvote.election.state;
 
-import org.mixvote.election.manifest.CascadeSettings;
 import java.util.List;
 import java.util.function.UnaryOperator;
+import org.mixvote.election.manifest.CascadeSettings;
 import org.mixvote.election.manifest.Manifest;
 import org.mixvote.election.manifest.ManifestBuilder;
 import org.mixvote.election.participant.Role;
@@ -36,12 +36,13 @@ final class Scenarios {
 
   /** Returns an election with the same keys and roll as {@link #ELECTION}. */
   static TestElection createElection(UnaryOperator<ManifestBuilder> settings) {
-    return new TestElection(
-        7, 5, ROLL_SIZE, builder -> settings.apply(applySettings(builder)));
+    return new TestElection(7, 5, ROLL_SIZE, builder -> settings.apply(applySettings(builder)));
   }
 
   static ManifestBuilder applySettings(ManifestBuilder builder) {
-    return builder.setMinimumBallotCount(BALLOT_COUNT).setRuleSettings(TestElection.RULE_SETTINGS.withCascade(CascadeSettings.BASE));
+    return builder
+        .setMinimumBallotCount(BALLOT_COUNT)
+        .setRuleSettings(TestElection.RULE_SETTINGS.withCascade(CascadeSettings.BASE));
   }
 
   /** Returns a log that ends with the close, and in which every commitment is accepted. */

@@ -21,7 +21,8 @@ import org.mixvote.election.testing.TestElection;
 class Version1CascadeTest {
   private static final long GRACE_MS = 30_000;
   private static final long LEASE_MS = 22_001;
-  private static final TestElection ELECTION = Scenarios.createElection(builder -> builder.setRuleSettings(null));
+  private static final TestElection ELECTION =
+      Scenarios.createElection(builder -> builder.setRuleSettings(null));
   private static final PlaceholderMessages PLACEHOLDERS = new PlaceholderMessages(ELECTION);
   private static final List<byte[]> CLOSED_LOG = Scenarios.createClosedLog(ELECTION);
 
@@ -53,7 +54,8 @@ class Version1CascadeTest {
     driver.postReady(ofMixer(3));
     driver.expireLease();
     assertThat(driver.getCascade().getLease()).isEmpty();
-    assertThat(driver.getSnapshot().getWaiting().trustees()).containsExactly(ofMixer(3), ofMixer(4));
+    assertThat(driver.getSnapshot().getWaiting().trustees())
+        .containsExactly(ofMixer(3), ofMixer(4));
     driver.advanceUptime(1);
     assertThat(driver.getLease().holder()).isEqualTo(ofReplica(0));
   }
@@ -78,7 +80,8 @@ class Version1CascadeTest {
   void thereIsNoWaiverDeadlineOrOverdueEntry() {
     driver.completeSteps(MIXERS.subList(0, 3));
     driver.advanceUptime(1_000_000);
-    assertThat(driver.findRejection(ofMixer(3), PLACEHOLDERS.createWaiver(ofMixer(3)))).contains(INVALID_CONTENT);
+    assertThat(driver.findRejection(ofMixer(3), PLACEHOLDERS.createWaiver(ofMixer(3))))
+        .contains(INVALID_CONTENT);
     driver.postReady(ofMixer(3));
     assertThat(driver.findRejection(ofReplica(0), new OverdueMessage(3))).contains(UNAUTHORIZED);
     driver.expireLease();

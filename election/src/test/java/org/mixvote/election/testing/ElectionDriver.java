@@ -1,6 +1,5 @@
 package org.mixvote.election.testing;
 
-import org.mixvote.election.entry.OverdueMessage;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
@@ -8,6 +7,7 @@ import org.mixvote.common.Hash;
 import org.mixvote.crypto.ballot.BallotDraft;
 import org.mixvote.election.entry.BallotEntry;
 import org.mixvote.election.entry.ElectionEntry;
+import org.mixvote.election.entry.OverdueMessage;
 import org.mixvote.election.entry.ShuffleMessage;
 import org.mixvote.election.entry.TrusteeEntry;
 import org.mixvote.election.entry.TrusteeMessage;

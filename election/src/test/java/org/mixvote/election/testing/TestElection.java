@@ -1,6 +1,5 @@
 package org.mixvote.election.testing;
 
-import org.mixvote.election.manifest.CascadeSettings;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.time.OffsetDateTime;
@@ -30,6 +29,7 @@ import org.mixvote.election.entry.Reschedule;
 import org.mixvote.election.entry.RescheduleEntry;
 import org.mixvote.election.entry.TrusteeEntry;
 import org.mixvote.election.entry.TrusteeMessage;
+import org.mixvote.election.manifest.CascadeSettings;
 import org.mixvote.election.manifest.LocalizedText;
 import org.mixvote.election.manifest.Manifest;
 import org.mixvote.election.manifest.ManifestBuilder;
@@ -60,11 +60,15 @@ public final class TestElection {
       OffsetDateTime.parse("2030-06-02T06:00:00+02:00");
   public static final OffsetDateTime CLOSING_TIME = OPENING_TIME.plusHours(14);
 
-  /** The key deadline precedes every test's clock, one tick can cross the suspension window, and no turn elapses in real time on a loaded machine. */
+  /**
+   * The key deadline precedes every test's clock, one tick can cross the suspension window, and no
+   * turn elapses in real time on a loaded machine.
+   */
   public static final RuleSettings RULE_SETTINGS =
       RuleSettings.createDefault(OPENING_TIME)
           .withKeyDeadline(OffsetDateTime.parse("1970-01-01T00:00:00Z"))
-          .withSuspensionWindowMs(5000).withCascade(CascadeSettings.BASE.scaleTimes(20));
+          .withSuspensionWindowMs(5000)
+          .withCascade(CascadeSettings.BASE.scaleTimes(20));
 
   private static final Hash NONCE = Hash.compute("test nonce".getBytes(UTF_8));
   private static final int REGISTRAR_COUNT = 2;

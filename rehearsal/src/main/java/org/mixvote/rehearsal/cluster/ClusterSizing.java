@@ -1,11 +1,11 @@
 package org.mixvote.rehearsal.cluster;
 
-import org.mixvote.election.manifest.CascadeSettings;
 import com.sun.management.OperatingSystemMXBean;
 import java.lang.management.ManagementFactory;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import org.mixvote.election.manifest.CascadeSettings;
 import org.mixvote.election.manifest.Timeouts;
 import org.mixvote.election.participant.TrusteeId;
 
@@ -133,7 +133,9 @@ public record ClusterSizing(
   }
 
   private double computeTurnFactor() {
-    long stepMs = COLD_STEP_BUDGET_MS * getNodeCount() / coreCount + rollSize * computeMicrosecondsPerBallot() / 1000;
+    long stepMs =
+        COLD_STEP_BUDGET_MS * getNodeCount() / coreCount
+            + rollSize * computeMicrosecondsPerBallot() / 1000;
     return Math.max(1, (double) stepMs / CascadeSettings.BASE.firstTurnMs());
   }
 

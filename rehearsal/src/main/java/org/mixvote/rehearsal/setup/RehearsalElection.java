@@ -1,6 +1,5 @@
 package org.mixvote.rehearsal.setup;
 
-import org.mixvote.election.manifest.CascadeSettings;
 import java.time.Duration;
 import java.time.OffsetDateTime;
 import java.time.ZoneOffset;
@@ -13,6 +12,7 @@ import org.mixvote.administration.registrar.Registrar.SignedRoll;
 import org.mixvote.common.Hash;
 import org.mixvote.crypto.credential.RollPart;
 import org.mixvote.crypto.credential.VoterCode;
+import org.mixvote.election.manifest.CascadeSettings;
 import org.mixvote.election.manifest.LocalizedText;
 import org.mixvote.election.manifest.Manifest;
 import org.mixvote.election.manifest.ManifestBuilder;
@@ -44,7 +44,11 @@ public record RehearsalElection(
 
   /** Generates all keys and takes the steps of the officials and of each registrar. */
   public static RehearsalElection create(
-      WorkloadElection election, int replicaCount, int mixerCount, Timeouts timeouts, CascadeSettings cascade) {
+      WorkloadElection election,
+      int replicaCount,
+      int mixerCount,
+      Timeouts timeouts,
+      CascadeSettings cascade) {
     return create(
         LocalizedText.ofEnglish("Rehearsal"),
         election.questions().stream()
@@ -108,7 +112,9 @@ public record RehearsalElection(
         ManifestBuilder.DEFAULT_MINIMUM_BALLOT_COUNT,
         /* rehearsal= */ true,
         timeouts,
-        RuleSettings.createForRehearsal(openingTime).withSuspensionWindowMs(SUSPENSION_WINDOW_MS).withCascade(cascade));
+        RuleSettings.createForRehearsal(openingTime)
+            .withSuspensionWindowMs(SUSPENSION_WINDOW_MS)
+            .withCascade(cascade));
   }
 
   private static List<KeyFile> generateKeys(Role role, int count) {

@@ -1,7 +1,5 @@
 package org.mixvote.replica.admission;
 
-import java.util.concurrent.atomic.AtomicInteger;
-import org.mixvote.election.state.cascade.Lease;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -10,10 +8,12 @@ import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.mixvote.board.Board;
 import org.mixvote.board.state.Entry;
 import org.mixvote.board.state.SubmissionResult;
 import org.mixvote.election.state.ElectionState;
+import org.mixvote.election.state.cascade.Lease;
 import org.mixvote.election.state.rejection.Rejection;
 import org.mixvote.election.state.rejection.RejectionCode;
 import org.mixvote.transport.http.HttpStatusException;
@@ -43,9 +43,7 @@ public final class EntryAdmission {
     Entry entry = Entry.of(bytes);
     return findLoggedEntry(entry)
         .map(CompletableFuture::completedFuture)
-        .orElseGet(
-            () ->
-verifyAndSubmit(entry, bytes))
+        .orElseGet(() -> verifyAndSubmit(entry, bytes))
         .thenApply(
             admission ->
                 switch (admission) {
@@ -54,7 +52,9 @@ verifyAndSubmit(entry, bytes))
                 });
   }
 
-  /** Tells whether an admissible {@code Shuffle} for {@code lease} was submitted to this replica. */
+  /**
+   * Tells whether an admissible {@code Shuffle} for {@code lease} was submitted to this replica.
+   */
   public boolean hasShuffle(Lease lease) {
     return completedLeaseNumber.get() == lease.number();
   }
@@ -62,7 +62,9 @@ verifyAndSubmit(entry, bytes))
   private CompletableFuture<Admission> verifyAndSubmit(Entry entry, byte[] bytes) {
     Optional<Rejection> rejection = Optional.ofNullable(state.preverify(List.of(bytes)).get(0));
     if (rejection.isEmpty()) {
-      state.findLeaseOfShuffle(bytes).ifPresent(lease -> completedLeaseNumber.accumulateAndGet(lease.number(), Math::max));
+      state
+          .findLeaseOfShuffle(bytes)
+          .ifPresent(lease -> completedLeaseNumber.accumulateAndGet(lease.number(), Math::max));
     }
     return submitUnlessRejected(entry, rejection);
   }

@@ -1,6 +1,5 @@
 package org.mixvote.replica.api;
 
-import org.mixvote.election.state.cascade.Lease;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
@@ -13,6 +12,7 @@ import org.mixvote.client.status.ElectionStatus;
 import org.mixvote.election.manifest.Manifest;
 import org.mixvote.election.participant.KeyFile;
 import org.mixvote.election.state.ElectionState;
+import org.mixvote.election.state.cascade.Lease;
 import org.mixvote.replica.admission.BallotAdmission;
 import org.mixvote.replica.admission.BallotVerificationQueue;
 import org.mixvote.replica.admission.EntryAdmission;

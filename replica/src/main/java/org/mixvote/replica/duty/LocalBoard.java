@@ -1,10 +1,10 @@
 package org.mixvote.replica.duty;
 
-import java.util.function.Predicate;
 import java.io.IOException;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import org.mixvote.common.Hash;
 import org.mixvote.common.VerificationException;
 import org.mixvote.election.entry.TrusteeEntry;
@@ -40,7 +40,8 @@ public final class LocalBoard implements TrusteeBoard {
       CertifiedViews views,
       NodeReader log,
       ReplicaBlobs data,
-      Function<byte[], CompletableFuture<?>> submitter, Predicate<Lease> hasShuffle) {
+      Function<byte[], CompletableFuture<?>> submitter,
+      Predicate<Lease> hasShuffle) {
     this.manifest = manifest;
     this.key = key;
     this.views = views;

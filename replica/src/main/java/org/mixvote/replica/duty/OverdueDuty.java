@@ -34,7 +34,10 @@ final class OverdueDuty implements Duty {
     // The turn can end between two ticks, but only a recent view shows that the quorum is intact.
     long remainingMs = computeRemainingMs(lease.get());
     if (remainingMs > 2 * snapshot.manifest().getTimeouts().tickIntervalMs()
-        || (remainingMs > 0 && context.views().awaitNewerView(snapshot.logSize(), Duration.ofMillis(remainingMs)))) {
+        || (remainingMs > 0
+            && context
+                .views()
+                .awaitNewerView(snapshot.logSize(), Duration.ofMillis(remainingMs)))) {
       return;
     }
     if (computeRemainingMs(lease.get()) <= 0) {

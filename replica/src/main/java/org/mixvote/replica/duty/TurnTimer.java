@@ -3,7 +3,9 @@ package org.mixvote.replica.duty;
 import org.mixvote.election.manifest.Timeouts;
 import org.mixvote.election.state.cascade.Lease;
 
-/** Measures the live lease's turn on this replica's monotonic clock, which no leader can advance. */
+/**
+ * Measures the live lease's turn on this replica's monotonic clock, which no leader can advance.
+ */
 final class TurnTimer {
   private final long singleLeaderGapMs;
   private final long coalitionGapMs;

@@ -51,7 +51,8 @@ final class InMemoryBoard {
         views,
         this::readNode,
         new TrusteeBlobs(trustee),
-        this::submitEntry, /* hasShuffle= */ _ -> false);
+        this::submitEntry,
+        /* hasShuffle= */ _ -> false);
   }
 
   ElectionSnapshot getSnapshot() {

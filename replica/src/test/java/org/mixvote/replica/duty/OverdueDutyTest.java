@@ -26,7 +26,8 @@ class OverdueDutyTest extends TrusteeFixture {
     expireTimeout();
     waitUntil(() -> getCascade().getLeaseHistory().getFirst().hasExpired());
 
-    assertThat(Duration.ofNanos(System.nanoTime() - startNanos).toMillis()).isGreaterThanOrEqualTo(FIRST_TURN_MS);
+    assertThat(Duration.ofNanos(System.nanoTime() - startNanos).toMillis())
+        .isGreaterThanOrEqualTo(FIRST_TURN_MS);
     MIXERS.forEach(mixer -> getInterceptor(mixer).isWithheld = _ -> false);
     assertThat(awaitCorrectResult().acceptedShuffles()).containsAll(MIXERS);
   }
@@ -51,8 +52,15 @@ class OverdueDutyTest extends TrusteeFixture {
   }
 
   private void configureCascade(CascadeSettings settings) {
-    election = new TestElection(4, 4, 13,
-        builder -> builder.setTimeouts(MANIFEST.getTimeouts()).setRuleSettings(TestElection.RULE_SETTINGS.withCascade(settings)));
+    election =
+        new TestElection(
+            4,
+            4,
+            13,
+            builder ->
+                builder
+                    .setTimeouts(MANIFEST.getTimeouts())
+                    .setRuleSettings(TestElection.RULE_SETTINGS.withCascade(settings)));
     board = new InMemoryBoard(election);
   }
 }

@@ -66,7 +66,8 @@ final class CascadeModel {
     leaseDurationMs =
         archive.getTimeout("lease_base_ms")
             + Math.ceilDiv(ballotCount * archive.getTimeout("lease_microseconds_per_ballot"), 1000)
-            + (archive.getFaultLimit() + 1L) * archive.getTimeout("censorship_timeout_ms") + archive.getTimeout("clock_skew_ms");
+            + (archive.getFaultLimit() + 1L) * archive.getTimeout("censorship_timeout_ms")
+            + archive.getTimeout("clock_skew_ms");
   }
 
   void advanceUptime(long elapsedMs) {
@@ -183,7 +184,10 @@ final class CascadeModel {
       return;
     }
     boolean needsReplica =
-        !hasFloor(Trustee.REPLICA) && (isVersion1 ? missingMixers.stream().anyMatch(this::isDispensable) : missingMixers.stream().allMatch(this::isDispensable));
+        !hasFloor(Trustee.REPLICA)
+            && (isVersion1
+                ? missingMixers.stream().anyMatch(this::isDispensable)
+                : missingMixers.stream().allMatch(this::isDispensable));
     holder =
         findReadyTrustee(Trustee.MIXER)
             .or(() -> findReadyTrustee(Trustee.REPLICA).filter(_ -> needsReplica))
@@ -205,21 +209,28 @@ final class CascadeModel {
   }
 
   private boolean isDispensable(Trustee mixer) {
-    long awaitedMs = isVersion1 ? idleMs : uptimeSinceCloseMs - expiryTimesMs.getOrDefault(mixer, 0L);
-    return isIneligible(mixer) || (!readyTrustees.contains(mixer) && awaitedMs >= archive.getTimeout("grace_ms"));
+    long awaitedMs =
+        isVersion1 ? idleMs : uptimeSinceCloseMs - expiryTimesMs.getOrDefault(mixer, 0L);
+    return isIneligible(mixer)
+        || (!readyTrustees.contains(mixer) && awaitedMs >= archive.getTimeout("grace_ms"));
   }
 
   private boolean isIneligible(Trustee trustee) {
     int turn = getAttempt(trustee) + (waivers.getOrDefault(trustee, isLate(trustee)) ? 1 : 0);
-    boolean isPastDeadline = !isVersion1 && trustee.role().equals(Trustee.MIXER)
-        && uptimeSinceCloseMs > archive.manifest.requiredAt("/rules/cascade/deadline_ms").asLong();
+    boolean isPastDeadline =
+        !isVersion1
+            && trustee.role().equals(Trustee.MIXER)
+            && uptimeSinceCloseMs
+                > archive.manifest.requiredAt("/rules/cascade/deadline_ms").asLong();
     return excludedTrustees.contains(trustee)
         || getAttempt(trustee) > MAXIMUM_ATTEMPT
         || (hasFloor(trustee.role()) && turn > (isPastDeadline ? 1 : 2));
   }
 
   private boolean isLate(Trustee trustee) {
-    return !isVersion1 && trustee.role().equals(Trustee.MIXER) && uptimeSinceCloseMs > archive.getTimeout("grace_ms");
+    return !isVersion1
+        && trustee.role().equals(Trustee.MIXER)
+        && uptimeSinceCloseMs > archive.getTimeout("grace_ms");
   }
 
   private boolean hasFloor(String role) {

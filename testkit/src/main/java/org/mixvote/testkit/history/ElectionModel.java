@@ -121,7 +121,9 @@ final class ElectionModel {
     if (!schedule.hasEmbargoEnded()) {
       embargoEndLogSize = entry.index() + 2;
       violations.require(
-          entry.getType() < Entry.DECRYPTION_SHARE || entry.getType() == Entry.OVERDUE, Check.DECRYPTION_UNDER_EMBARGO, entry);
+          entry.getType() < Entry.DECRYPTION_SHARE || entry.getType() == Entry.OVERDUE,
+          Check.DECRYPTION_UNDER_EMBARGO,
+          entry);
     }
   }
 

@@ -167,11 +167,15 @@ record Expectations(
   }
 
   private static Optional<String> findExcessStallTime(ElectionSnapshot snapshot, int limitMs) {
-    long totalMs = snapshot.cascade().orElseThrow().getLeaseHistory().stream()
-        .filter(LeaseRecord::hasExpired)
-        .mapToLong(step -> step.endTimeMs().orElseThrow() - step.lease().startTimeMs()).sum();
-    return totalMs <= limitMs ? Optional.empty()
-        : Optional.of("expired leases lasted %s ms, expected at most %s".formatted(totalMs, limitMs));
+    long totalMs =
+        snapshot.cascade().orElseThrow().getLeaseHistory().stream()
+            .filter(LeaseRecord::hasExpired)
+            .mapToLong(step -> step.endTimeMs().orElseThrow() - step.lease().startTimeMs())
+            .sum();
+    return totalMs <= limitMs
+        ? Optional.empty()
+        : Optional.of(
+            "expired leases lasted %s ms, expected at most %s".formatted(totalMs, limitMs));
   }
 
   private static Optional<Integer> findInteger(Document expected, String key) {

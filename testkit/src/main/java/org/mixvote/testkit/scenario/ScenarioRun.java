@@ -113,7 +113,8 @@ final class ScenarioRun {
             workload.getElection(),
             schedule.replicaCount(),
             schedule.mixerCount(),
-            sizing.computeTimeouts(), sizing.computeCascadeSettings());
+            sizing.computeTimeouts(),
+            sizing.computeCascadeSettings());
     ScenarioRun run;
     try (LoopbackServer control = new LoopbackServer();
         ScenarioCluster cluster =

@@ -1,8 +1,8 @@
 package org.mixvote.trustee.board;
 
-import java.util.concurrent.TimeUnit;
 import java.time.Duration;
 import java.util.Optional;
+import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 import org.mixvote.common.Hash;
 
@@ -28,7 +28,8 @@ public final class ViewFeed {
   }
 
   /** Tells whether a view of more than {@code knownLogSize} entries arrives within the timeout. */
-  public synchronized boolean awaitNewerView(long knownLogSize, Duration timeout) throws InterruptedException {
+  public synchronized boolean awaitNewerView(long knownLogSize, Duration timeout)
+      throws InterruptedException {
     long deadlineNanos = System.nanoTime() + timeout.toNanos();
     while (newestView == null || newestView.snapshot().logSize() <= knownLogSize) {
       long remainingNanos = deadlineNanos - System.nanoTime();

@@ -30,7 +30,8 @@ public final class PrecomputationDuty implements Duty {
         || snapshot.getOutcome().isPresent()) {
       return;
     }
-    if (snapshot.findCommitment(context.self()).isEmpty() && snapshot.admitsCommitments(context.self().role())) {
+    if (snapshot.findCommitment(context.self()).isEmpty()
+        && snapshot.admitsCommitments(context.self().role())) {
       if (commitmentMessage == null) {
         commitmentMessage = uploadCommitment();
       }

@@ -1,6 +1,5 @@
 package org.mixvote.election.state.cascade;
 
-import org.mixvote.election.manifest.CascadeRules;
 import static org.mixvote.election.state.rejection.RejectedEntryException.rejectIf;
 import static org.mixvote.election.state.rejection.RejectionCode.DUPLICATE;
 import static org.mixvote.election.state.rejection.RejectionCode.INVALID_CONTENT;
@@ -20,6 +19,7 @@ import org.mixvote.election.entry.ReadyMessage;
 import org.mixvote.election.entry.ShuffleMessage;
 import org.mixvote.election.entry.VerdictMessage;
 import org.mixvote.election.entry.VerdictSubject;
+import org.mixvote.election.manifest.CascadeRules;
 import org.mixvote.election.manifest.Manifest;
 import org.mixvote.election.participant.TrusteeId;
 import org.mixvote.election.state.ballots.CascadeInput;
@@ -227,7 +227,8 @@ public final class Cascade {
 
   public Cascade withReady(TrusteeId trustee, ReadyMessage ready, BoardClock clock) {
     rejectIf(
-        ready.hasWaiver() && !(getRules().allowsWaivers() && trustee.isMixer() && ready.attempt() == 1),
+        ready.hasWaiver()
+            && !(getRules().allowsWaivers() && trustee.isMixer() && ready.attempt() == 1),
         INVALID_CONTENT,
         () -> trustee + " may not post a waiver for attempt " + ready.attempt());
     requireOpenAttempt(trustee, ready.attempt());

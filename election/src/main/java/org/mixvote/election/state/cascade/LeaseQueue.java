@@ -16,7 +16,8 @@ import org.mixvote.election.state.time.BoardClock;
  * The requests for leases and the leases granted.
  *
  * @param order all trustees; an expiry or a waiver moves one to the back, so first turns come first
- * @param requests each trustee's latest {@code Ready}, with the waiver that its first one had or implied
+ * @param requests each trustee's latest {@code Ready}, with the waiver that its first one had or
+ *     implied
  */
 record LeaseQueue(
     List<TrusteeId> order,
@@ -73,7 +74,9 @@ record LeaseQueue(
         new ReadyMessage(isNewWaiver || hasWaiver(trustee), ready.attempt(), ready.keepList());
     return new LeaseQueue(
         isNewWaiver ? moveToBack(trustee) : order,
-        ImmutableCollections.putEntry(requests, trustee, request), expiryCounts, history);
+        ImmutableCollections.putEntry(requests, trustee, request),
+        expiryCounts,
+        history);
   }
 
   LeaseQueue withGrant(TrusteeId holder, Hash inputHash, long durationMs, BoardClock clock) {

@@ -1,6 +1,5 @@
 package org.mixvote.testkit.simulation.environment;
 
-import org.mixvote.election.entry.OverdueMessage;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
@@ -8,6 +7,7 @@ import java.util.Set;
 import java.util.function.Function;
 import org.mixvote.common.Hash;
 import org.mixvote.crypto.records.IndexRange;
+import org.mixvote.election.entry.OverdueMessage;
 import org.mixvote.election.entry.ResultMessage;
 import org.mixvote.election.entry.TrusteeMessage;
 import org.mixvote.election.entry.VerdictMessage;
@@ -78,16 +78,20 @@ public final class SimulatedTrustees {
                   postMessage(
                       trustee,
                       List.of("ready", attempt),
-                      factory -> attempt == 1 && trustee.equals(WAIVING_MIXER) ? factory.createWaiver(trustee) : factory.createReady(trustee, attempt)));
+                      factory ->
+                          attempt == 1 && trustee.equals(WAIVING_MIXER)
+                              ? factory.createWaiver(trustee)
+                              : factory.createReady(trustee, attempt)));
       snapshot.getSealedListHash().ifPresent(listHash -> postCount(trustee, listHash, snapshot));
     }
     snapshot
         .cascade()
         .flatMap(Cascade::getLease)
-        .ifPresent(lease -> {
-postShuffle(lease, snapshot.turnout().voterCount());
-postOverdue(lease, snapshot.clock().uptimeMs());
-});
+        .ifPresent(
+            lease -> {
+              postShuffle(lease, snapshot.turnout().voterCount());
+              postOverdue(lease, snapshot.clock().uptimeMs());
+            });
     snapshot
         .cascade()
         .flatMap(Cascade::getPendingShuffle)
@@ -109,7 +113,10 @@ postOverdue(lease, snapshot.clock().uptimeMs());
   private void postOverdue(Lease lease, long uptimeMs) {
     OverdueMessage overdue = new OverdueMessage(lease.number());
     for (TrusteeId trustee : trustees) {
-      boolean isDue = isCheating(trustee) ? !stallers.contains(lease.holder()) : uptimeMs >= lease.expiryUptimeMs();
+      boolean isDue =
+          isCheating(trustee)
+              ? !stallers.contains(lease.holder())
+              : uptimeMs >= lease.expiryUptimeMs();
       if (isDue && !trustee.isMixer()) {
         postMessage(trustee, overdue, _ -> overdue);
       }
