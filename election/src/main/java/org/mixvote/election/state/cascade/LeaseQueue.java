@@ -24,8 +24,6 @@ record LeaseQueue(
     SortedMap<TrusteeId, ReadyMessage> requests,
     SortedMap<TrusteeId, Integer> expiryCounts,
     List<LeaseRecord> history) {
-  private static final int MAXIMUM_DOUBLING_COUNT = 4;
-
   static LeaseQueue createInitial(Manifest manifest) {
     return new LeaseQueue(
         manifest.getTrustees(),
