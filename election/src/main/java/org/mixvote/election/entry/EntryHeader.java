@@ -37,6 +37,7 @@ public record EntryHeader(long logIndex, String type, String author) {
       case EntryFormat.PLAINTEXTS -> "plaintexts";
       case EntryFormat.AGGREGATE_SHARE -> "aggregate_share";
       case EntryFormat.ACCUSATION -> "accusation";
+      case EntryFormat.OVERDUE -> "overdue";
       default -> UNKNOWN;
     };
   }
