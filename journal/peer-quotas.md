@@ -17,4 +17,9 @@ forged signatures on the consensus thread, handshakes on the links' event loop, 
 Limiting what a follower passes on had a consequence: a faulty origin could make valid entries overdue before the leader had them. So an entry
 is overdue only after this replica has sent it.
 
-**Left.** Ballots with valid proofs and an unlisted credential still reach the leader's mempool and its previews, up to two blocks a height.
+**On real processes**, with all ten nodes and the load on four slow cores, one run each and the earlier round timer: invalid deals passed, but
+receipts paused for 5.6 s under tiny entries, and for 7.9 s under unlisted ballots, forged votes and block requests. The limit is 4 s.
+Reading showed an amplification: honest replicas passed on and previewed ballots that the state rejects. Those now have a budget; its
+effect was not measured.
+
+**Left.** Conflicting ballots of one real credential are each valid, and still reach the leader's previews, up to two blocks a height.

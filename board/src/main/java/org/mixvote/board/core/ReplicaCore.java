@@ -79,7 +79,7 @@ public final class ReplicaCore {
     forwardSender = new ForwardSender(context, mempool);
     relaySender = new RelaySender(context, mempool);
     Preverifier preverifier = new Preverifier(context.getAuthenticator(), stateMachine);
-    forwardReceiver = new ForwardReceiver(context, mempool, preverifier, peers);
+    forwardReceiver = new ForwardReceiver(context, mempool, preverifier, peers, submissions);
     previewVerifier = new PreviewVerifier(context, preverifier);
     consensus =
         new Consensus(context, stateMachine, ledger, mempool, forwardReceiver, peers, prober);

@@ -11,6 +11,7 @@ import java.util.function.Function;
 import java.util.stream.Stream;
 import org.mixvote.board.environment.PeerTable;
 import org.mixvote.board.environment.ReplicaContext;
+import org.mixvote.board.environment.TokenBucket;
 import org.mixvote.board.message.Forward;
 import org.mixvote.board.state.Entry;
 import org.mixvote.board.state.Rejection;
@@ -26,6 +27,7 @@ public final class ForwardReceiver {
   private static final int SMALL_SHARE_COST = 64;
   private static final int LARGE_SHARE_COST = 512;
   private static final long PENALTY_MILLIS = 60_000;
+  private static final int REJECTED_COST_PER_SECOND = 128;
 
   private record Arrival(Entry entry, int peerIndex, boolean isAged, long timeMillis) {}
 
@@ -33,6 +35,8 @@ public final class ForwardReceiver {
   private final Mempool mempool;
   private final Preverifier preverifier;
   private final PeerTable peers;
+  private final Submissions submissions;
+  private final List<TokenBucket> rejectionBudgets;
   private final List<Queue<Arrival>> queues;
   private final List<Arrival> smallBatch = new ArrayList<>();
   private final List<Arrival> largeBatch = new ArrayList<>();
@@ -43,11 +47,18 @@ public final class ForwardReceiver {
   private final long[] penaltyEndMillis;
 
   public ForwardReceiver(
-      ReplicaContext context, Mempool mempool, Preverifier preverifier, PeerTable peers) {
+      ReplicaContext context,
+      Mempool mempool,
+      Preverifier preverifier,
+      PeerTable peers,
+      Submissions submissions) {
     this.context = context;
     this.mempool = mempool;
     this.preverifier = preverifier;
     this.peers = peers;
+    this.submissions = submissions;
+    this.rejectionBudgets =
+        context.createPerReplica(() -> new TokenBucket(REJECTED_COST_PER_SECOND));
     this.queues = context.createPerReplica(ArrayDeque::new);
     this.quotas = context.createPerReplica(() -> new Quota(context.getLimits()));
     this.penaltyEndMillis = new long[context.getReplicaCount()];
@@ -118,7 +129,9 @@ public final class ForwardReceiver {
       Rejection rejection = rejections.get(arrival.entry());
       if (rejection == null) {
         // An entry may have been logged or submitted while its batch was being verified.
-        if (checkedEntries.contains(arrival.entry()) && isUnknown(arrival.entry())) {
+        if (checkedEntries.contains(arrival.entry())
+            && isUnknown(arrival.entry())
+            && tryAdmit(arrival)) {
           mempool.tryAdd(arrival.entry(), arrival.peerIndex(), arrival.isAged());
         }
       } else if (rejection.isPermanent()) {
@@ -126,6 +139,17 @@ public final class ForwardReceiver {
       }
     }
     batch.clear();
+  }
+
+  /**
+   * An entry that the state rejects may come from a peer that is a block ahead. Only a few are
+   * admitted, because pending entries are forwarded and previewed to other replicas.
+   */
+  private boolean tryAdmit(Arrival arrival) {
+    return submissions.validateEntry(arrival.entry()).isEmpty()
+        || rejectionBudgets
+            .get(arrival.peerIndex())
+            .tryAcquire(Preverifier.estimateCost(arrival.entry()), context.getNowMillis());
   }
 
   /** An honest peer forwards only entries that passed preverification, which is monotonic. */

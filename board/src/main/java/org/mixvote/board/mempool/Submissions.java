@@ -118,7 +118,7 @@ public final class Submissions {
     return oldestSendMillis;
   }
 
-  private Optional<Rejection> validateEntry(Entry entry) {
+  Optional<Rejection> validateEntry(Entry entry) {
     try (Speculation speculation = stateMachine.beginSpeculation()) {
       return speculation.tryAppend(entry);
     }

@@ -64,7 +64,11 @@ class CongestionTest {
         new Submissions(context, stateMachine, Ledger.load(context, stateMachine), mempool);
     receiver =
         new ForwardReceiver(
-            context, mempool, new Preverifier(context.getAuthenticator(), stateMachine), peers);
+            context,
+            mempool,
+            new Preverifier(context.getAuthenticator(), stateMachine),
+            peers,
+            submissions);
     pacer = new BlockPacer(context, mempool, receiver, new RoundTimer(context, mempool, () -> 0));
   }
 

@@ -30,6 +30,7 @@ class ForwardingTest {
 
   private final ManualHost host = new ManualHost();
   @AutoClose private final RocksBoardStore store;
+  private final StateMachine stateMachine = new WriteOnceStateMachine();
   private final Mempool mempool;
   private final PeerTable peers;
   private final Submissions submissions;
@@ -40,14 +41,17 @@ class ForwardingTest {
     ReplicaKeys keys = new ReplicaKeys(4, "log");
     store = RocksBoardStore.open(directory, new StoreOwner(keys.getIdentity().logId(), 0));
     ReplicaContext context = keys.createContext(0, host, store);
-    StateMachine stateMachine = new WriteOnceStateMachine();
     mempool = new Mempool(context);
     peers = new PeerTable(context);
     submissions =
         new Submissions(context, stateMachine, Ledger.load(context, stateMachine), mempool);
     receiver =
         new ForwardReceiver(
-            context, mempool, new Preverifier(context.getAuthenticator(), stateMachine), peers);
+            context,
+            mempool,
+            new Preverifier(context.getAuthenticator(), stateMachine),
+            peers,
+            submissions);
     sender = new ForwardSender(context, mempool);
   }
 
@@ -84,6 +88,19 @@ class ForwardingTest {
     receiveEntries(1, createFlood(10, 10));
     host.runNextTask();
     assertThat(mempool.getEntryCount()).isEqualTo(11);
+  }
+
+  @Test
+  void onlyAFewEntriesThatTheStateRejectsBecomePending() {
+    stateMachine.apply(0, createFlood(500, 1));
+    receiveEntries(1, createFlood(500, 2));
+    host.runNextTask();
+    host.runNextTask();
+    receiveEntries(1, List.of(HONEST_ENTRY));
+    host.runNextTask();
+
+    assertThat(mempool.getEntryCount()).isEqualTo(128 + 1);
+    assertThat(mempool.contains(HONEST_ENTRY)).isTrue();
   }
 
   @Test
