@@ -176,7 +176,10 @@ async function runSteps(
       await runStep(
         "receipt",
         () => verifyReceipt(state, log, receipt),
-        ({ file }) => `${file} proves no fork`,
+        ({ file, status }) =>
+          status === "invalid"
+            ? `${file} is INVALID and proves nothing about the board`
+            : `${file} agrees with the board`,
       ),
     );
   }
