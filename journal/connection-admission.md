@@ -22,6 +22,7 @@ No option below was timed; `HandshakeBenchmark` measures the result.
 | Work that cannot be evicted | A reserve for networks that hold almost nothing | Admitting whoever is below an equal share: the shares 1/2, 1/3 and 1/4 let three more networks fill the reserve |
 | Unauthenticated handshakes on node listeners | Addresses at which no key last authenticated are one network | Fairness by network alone: an IPv6 /32 has 65,536 networks, each lighter than an honest peer with 16 connections |
 | Handshake overload | A queue before TLS on each event loop, which gets half of its time | Queueing only the first read: a client would send one byte, and the rest past the queue. A rate limit depends on the certificate and the machine |
+| Idle timeout | 40 s, and 10 s above half of the connections | Always 10 s: on a saturated machine `OverloadTest` lost a request to a GOAWAY in one of two runs, presumably that of the timeout |
 | Addresses in logs | The channel reports the wildcard address to all libraries | Log levels or redaction depend on each library's messages and on the backend |
 | Stalled readers | Their permits are revocable after 1 s or 5 s | Releasing the permit before the transfer needs a byte budget, whose aborts would hit honest auditors at once |
 | A rehearsal's tiles | `no-cache` with an entity tag | The election id in the path would make the served layout differ from an archive's. Blobs, which are most of the bytes, stay immutable |

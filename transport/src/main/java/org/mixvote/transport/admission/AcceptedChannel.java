@@ -95,7 +95,7 @@ public final class AcceptedChannel extends NioSocketChannel implements Connectio
       abortConnection();
     } else if (table.getLimits().idleTimeout().isPositive()) {
       idleStartNanos = System.nanoTime();
-      scheduleIdleTask(this::checkIdleTimeout, table.getLimits().idleTimeout().toNanos());
+      checkIdleTimeout();
     }
   }
 
@@ -128,10 +128,11 @@ public final class AcceptedChannel extends NioSocketChannel implements Connectio
   }
 
   private void checkIdleTimeout() {
-    long timeoutNanos = table.getLimits().idleTimeout().toNanos();
+    long timeoutNanos = table.computeIdleTimeout().toNanos();
     long idleNanos = requestCount > 0 ? 0 : System.nanoTime() - idleStartNanos;
     if (idleNanos < timeoutNanos) {
-      scheduleIdleTask(this::checkIdleTimeout, timeoutNanos - idleNanos);
+      long intervalNanos = table.getLimits().computeShortIdleTimeout().toNanos();
+      scheduleIdleTask(this::checkIdleTimeout, intervalNanos - idleNanos % intervalNanos);
     } else {
       scheduleIdleTask(this::abortConnection, timeoutNanos);
       var _ = close();

@@ -20,6 +20,11 @@ public record ConnectionLimits(
     return Math.clamp((descriptorCount - MINIMUM_CLOSING_COUNT) / 9 * 8, 0, Integer.MAX_VALUE);
   }
 
+  /** Returns the idle timeout of a listener that is more than half full. */
+  Duration computeShortIdleTimeout() {
+    return idleTimeout.dividedBy(4);
+  }
+
   /** Returns the limit on sockets, which includes evicted ones that are still closing. */
   public int countDescriptors() {
     return maximumCount + maximumCount / 8 + MINIMUM_CLOSING_COUNT;

@@ -1,5 +1,6 @@
 package org.mixvote.transport.admission;
 
+import java.time.Duration;
 import java.util.Comparator;
 import java.util.EnumMap;
 import java.util.HashMap;
@@ -66,6 +67,15 @@ public final class ConnectionTable {
       counts.put(reason.name().toLowerCase(Locale.ROOT), refusalCounts.getOrDefault(reason, 0L));
     }
     return counts;
+  }
+
+  /**
+   * Closing an idle connection can fail a request on its way, so it is hastened only under load.
+   */
+  Duration computeIdleTimeout() {
+    return idle.countItems() + busy.countItems() > limits.maximumCount() / 2
+        ? limits.computeShortIdleTimeout()
+        : limits.idleTimeout();
   }
 
   ConnectionLimits getLimits() {

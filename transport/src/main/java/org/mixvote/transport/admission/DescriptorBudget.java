@@ -35,7 +35,7 @@ public record DescriptorBudget(long descriptorLimit, int trusteeCount) {
             ConnectionLimits.computeMaximumCount(countPublicDescriptors()),
             MINIMUM_PUBLIC_CONNECTION_COUNT,
             50_000);
-    return new ConnectionLimits(count, Math.min(count / 2, 8192), count, Duration.ofSeconds(10));
+    return new ConnectionLimits(count, Math.min(count / 2, 8192), count, Duration.ofSeconds(40));
   }
 
   /** Every trustee's quota is available whatever the other trustees and the handshakes hold. */

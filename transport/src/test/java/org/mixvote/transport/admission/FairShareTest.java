@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.netty.channel.embedded.EmbeddedChannel;
 import java.net.InetAddress;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.LinkedHashMap;
@@ -72,6 +73,20 @@ class FairShareTest {
       table.tryAddItem(parseClient("192.0." + item / 10 + ".1"), 4096 + item, 1024);
     }
     assertThat(table.tryAddItem(parseClient("198.51.100.1"), -1, 1024)).isTrue();
+  }
+
+  @Test
+  void idleTimeoutIsShortOnlyWhileTheListenerIsMoreThanHalfFull() {
+    ConnectionTable connections =
+        new ConnectionTable(new ConnectionLimits(4, 4, 4, Duration.ofSeconds(40)));
+    List<Long> timeoutSeconds = new ArrayList<>();
+    for (String name : List.of("a", "b", "c")) {
+      ConnectionTable.Connection connection = () -> events.add(name);
+      connections.addConnection(connection, ClientId.ofName(name));
+      connections.updateConnection(connection, ClientId.ofName(name), false);
+      timeoutSeconds.add(connections.computeIdleTimeout().toSeconds());
+    }
+    assertThat(timeoutSeconds).containsExactly(40L, 40L, 10L);
   }
 
   @Test
