@@ -13,7 +13,7 @@ Release 0.1.0 counted connections by address, after the handshake, and refused t
 
 ## Decisions
 
-No option below was timed; `HandshakeBenchmark` measures the result.
+No option in this table was timed.
 
 | Question | Chosen | Rejected, and why |
 | --- | --- | --- |
@@ -27,6 +27,22 @@ No option below was timed; `HandshakeBenchmark` measures the result.
 | Stalled readers | Their permits are revocable after 1 s or 5 s | Releasing the permit before the transfer needs a byte budget, whose aborts would hit honest auditors at once |
 | A rehearsal's tiles | `no-cache` with an entity tag | The election id in the path would make the served layout differ from an archive's. Blobs, which are most of the bytes, stay immutable |
 | The status | Cached only above 100 requests a second | Always caching would let a command miss its own entry |
+
+## The TLS provider
+
+`HandshakeBenchmark PROVIDER KEY 8 512 10` on 32 shared AMD EPYC vCPUs, with 8 server loops and the clients in the same process. The
+providers alternated, three runs each, the JDK at `a65068c` and BoringSSL at `926c7d0`. No handshake failed.
+
+| Provider and certificate | Warm handshakes a second: median (range) | Server CPU for each | In the first 10 s |
+| --- | --- | --- | --- |
+| JDK, P-256 | 6,801 (5,861-7,049) | 1.12 ms | 4,208-5,393 a second |
+| BoringSSL, P-256 | 15,905 (15,486-16,289) | 0.48 ms | 13,052-14,102 |
+| JDK, RSA-2048 | 3,911 (3,383-3,933) | 2.01 ms | 2,766-3,233 |
+| BoringSSL, RSA-2048 | 6,390 (6,141-6,948) | 1.20 ms | 5,366-6,016 |
+
+Calculated for three connections a voter and P-256: 2,500 voters a second cost each replica 1.2 cores with the JDK, and 10,000 cost 4.8,
+against 2.1 with BoringSSL. The JDK's provider is still the one shipped. The higher rate probably needs BoringSSL, whose native memory for
+each connection, certificate reload and loading from a `noexec` directory have not been tried.
 
 ## Limits
 
