@@ -22,6 +22,7 @@ import org.mixvote.election.entry.RescheduleEntry;
 import org.mixvote.election.state.ElectionSnapshot;
 import org.mixvote.election.state.ElectionState;
 import org.mixvote.election.state.rejection.RejectedEntryException;
+import org.mixvote.election.state.time.Schedule;
 import org.mixvote.replica.admission.EntryAdmission;
 import org.mixvote.transport.http.HttpStatusException;
 import org.mixvote.transport.http.RouteHandler;
@@ -151,7 +152,10 @@ final class PendingPostponements implements AutoCloseable {
   }
 
   private void submitFirstEntry() {
-    if (!entries.isEmpty() && submission.isDone() && board.isReady()) {
+    if (!entries.isEmpty()
+        && submission.isDone()
+        && board.isReady()
+        && !awaitsPredecessor(entries.firstKey())) {
       RescheduleEntry entry = entries.firstEntry().getValue();
       submission =
           board
@@ -159,6 +163,12 @@ final class PendingPostponements implements AutoCloseable {
               .orTimeout(EntryAdmission.BOARD_TIMEOUT.toMillis(), TimeUnit.MILLISECONDS)
               .thenAcceptAsync(result -> handleResult(entry, result), executor);
     }
+  }
+
+  /** The board would refuse such an entry as premature, and every refusal deletes it. */
+  private boolean awaitsPredecessor(int sequenceNumber) {
+    Schedule schedule = state.getSnapshot().schedule();
+    return !schedule.hasClosed() && sequenceNumber > schedule.rescheduleCount();
   }
 
   private void handleResult(RescheduleEntry entry, SubmissionResult result) {
