@@ -6,6 +6,7 @@ import com.fasterxml.jackson.databind.JsonNode;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -20,6 +21,7 @@ import org.mixvote.common.Hash;
 import org.mixvote.election.participant.AddressBook;
 import org.mixvote.rehearsal.cluster.LoopbackPorts;
 import org.mixvote.replica.Replica;
+import org.mixvote.trustee.node.ResourceStack;
 
 /** Reads a stored election after its nodes have shut down. */
 @Timeout(300)
@@ -49,6 +51,27 @@ class RecordWithoutQuorumTest {
         assertThat(getStatus("receipt check ./voter/counted.receipt --addresses ./addresses.json"))
             .isEqualTo("counted");
       }
+    }
+  }
+
+  @Test
+  void staleReplicasCannotHideTheFinishedLogOfAnother() throws Exception {
+    try (LoopbackPorts ports = LoopbackPorts.reserveBlock();
+        ResourceStack replicas = new ResourceStack()) {
+      List<String> urls = new ArrayList<>();
+      for (int index = 0; index < 4; index++) {
+        // Each replica has its own addresses, so none catches up from another.
+        AddressBook addresses = ports.allocateAddresses(4, 2);
+        String directoryName = index == 3 ? "data" : "voting-data";
+        replicas.addResource(
+            fixture.startReplica(index, directoryName, addresses, CommandResult.FIXED_CLOCK));
+        urls.add(addresses.getPublicUrls().get(index).toString());
+      }
+
+      assertThat(
+              getStatus(
+                  "receipt check ./voter/counted.receipt --replica " + String.join(",", urls)))
+          .isEqualTo("counted");
     }
   }
 

@@ -4,6 +4,7 @@ import io.vertx.core.Vertx;
 import java.io.IOException;
 import java.net.URI;
 import java.time.Duration;
+import java.util.Collections;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.mixvote.cli.BoardOptions;
@@ -15,7 +16,6 @@ import org.mixvote.client.receipt.ReplicaLookup;
 import org.mixvote.client.status.StatusClient;
 import org.mixvote.client.voting.VoterClient;
 import org.mixvote.common.Hash;
-import org.mixvote.election.state.Phase;
 import org.mixvote.transport.Futures;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -23,6 +23,9 @@ import picocli.CommandLine.Option;
 /** Where a voter looks up ballots: at running replicas, or in one copy of a finished log. */
 final class LookupOptions {
   private static final Duration PROBE_TIMEOUT = Duration.ofSeconds(3);
+
+  /** Bounds how long a silent replica delays the lookup in an unfinished election. */
+  private static final Duration MAXIMUM_STATUS_TIMEOUT = Duration.ofSeconds(10);
 
   /** A command's lookups; returns the exit status. */
   @FunctionalInterface
@@ -71,9 +74,11 @@ final class LookupOptions {
   /** One replica's claim, which only decides whether the download is worthwhile. */
   private boolean isFinished(Vertx vertx, List<URI> urls) throws IOException {
     return Futures.await(
-            StatusClient.fetchAnyStatus(vertx, urls, board.resolveElectionId(), board.getTimeout()))
-        .phase()
-        .equalsIgnoreCase(Phase.FINISHED.name());
+        StatusClient.isFinishedAtAnyReplica(
+            vertx,
+            urls,
+            board.resolveElectionId(),
+            Collections.min(List.of(board.getTimeout(), MAXIMUM_STATUS_TIMEOUT))));
   }
 
   private int runWithReplicaLog(List<URI> urls, OutputOptions output, LookupAction action)
