@@ -55,6 +55,12 @@ public record LogSegment(
     return ByteReader.decodeFully(bytes, LogSegment::decode);
   }
 
+  /** Tells whether a size limit is reached, so that the segment may end before its checkpoint. */
+  public boolean isFull() {
+    return entries.size() == MAXIMUM_ENTRY_COUNT
+        || entries.stream().mapToInt(entry -> entry.length).sum() >= TARGET_BYTE_COUNT;
+  }
+
   public byte[] toBytes() {
     ByteWriter writer = new ByteWriter().writeUint8(FORMAT_VERSION);
     start.encode(writer);

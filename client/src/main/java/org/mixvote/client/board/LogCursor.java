@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.Optional;
 import org.mixvote.audit.source.BoardCopy;
 import org.mixvote.audit.source.TiledLog;
+import org.mixvote.common.MalformedDataException;
 import org.mixvote.tlog.BoardPaths;
 import org.mixvote.tlog.LogIdentity;
 import org.mixvote.tlog.LogSegment;
@@ -24,15 +25,13 @@ final class LogCursor {
 
   private final BoardSource source;
   private final LogIdentity identity;
-  private final Duration hedgeDelay;
 
   private LogPosition position;
 
-  LogCursor(BoardSource source, LogIdentity identity, Duration hedgeDelay, LogPosition start) {
+  LogCursor(BoardSource source, LogIdentity identity, LogPosition start) {
     this.position = start;
     this.source = source;
     this.identity = identity;
-    this.hedgeDelay = hedgeDelay;
   }
 
   LogPosition getPosition() {
@@ -42,11 +41,13 @@ final class LogCursor {
   /**
    * Waits for new entries and passes them to {@code consumer}, each exactly once across calls.
    *
+   * @param hedgeDelay the wait for one replica before the next is asked too; zero asks all at once
    * @return the checkpoint of exactly the entries read so far, unless more are known to follow
    * @throws ForkException if a quorum certified a log that does not extend those entries
    */
-  Optional<CertifiedCheckpoint> readEntries(TiledLog.BatchConsumer consumer) throws IOException {
-    VerifiedSegment verified = fetchSegment(position.frontier(), position.checkpoint());
+  Optional<CertifiedCheckpoint> readEntries(Duration hedgeDelay, TiledLog.BatchConsumer consumer)
+      throws IOException {
+    VerifiedSegment verified = fetchSegment(hedgeDelay, position.frontier(), position.checkpoint());
     CertifiedCheckpoint target = verified.segment().checkpoint();
     position = new LogPosition(verified.endFrontier(), Optional.of(target));
     consumer.acceptEntries(verified.segment().entries());
@@ -66,7 +67,8 @@ final class LogCursor {
 
   /** Asks another replica each time, so that none can hold this reader back with stale segments. */
   private VerifiedSegment fetchSegment(
-      MerkleFrontier start, Optional<CertifiedCheckpoint> knownCheckpoint) throws IOException {
+      Duration hedgeDelay, MerkleFrontier start, Optional<CertifiedCheckpoint> knownCheckpoint)
+      throws IOException {
     String path = BoardPaths.SEGMENT + "?start=" + start.getSize();
     BoardCopy.Decoder<VerifiedSegment> decoder =
         bytes -> verifySegment(LogSegment.fromBytes(bytes), start, knownCheckpoint);
@@ -86,6 +88,12 @@ final class LogCursor {
       throw new ForkException(knownCheckpoint.orElseThrow(), target);
     }
     MerkleFrontier end = extendFrontier(start, segment.entries());
+    // Otherwise the fastest replica could limit this reader to one entry for each round trip.
+    if (end.getSize() < target.getSize() && !segment.isFull()) {
+      throw new MalformedDataException(
+          "the segment ends at index %s, before its size limit and the checkpoint's size %s"
+              .formatted(end.getSize(), target.getSize()));
+    }
     MerkleProofs.verifyConsistency(
         end.getSize(), end.computeRoot(), target.getSize(), target.getRoot(), segment.endProof());
     return new VerifiedSegment(segment, end);

@@ -9,6 +9,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import org.mixvote.audit.source.TiledLog;
 import org.mixvote.election.manifest.Manifest;
+import org.mixvote.election.participant.TrusteeId;
 import org.mixvote.election.state.ElectionSnapshot;
 import org.mixvote.election.state.ElectionState;
 import org.mixvote.election.state.Phase;
@@ -37,6 +38,7 @@ public final class LogFollower implements AutoCloseable {
 
   private final BoardSource source;
   private final Manifest manifest;
+  private final TrusteeId self;
   private final VerifiedLogCache cache;
   private final Listener listener;
   private final Thread thread =
@@ -44,10 +46,15 @@ public final class LogFollower implements AutoCloseable {
   private final CompletableFuture<Void> termination = new CompletableFuture<>();
 
   private LogFollower(
-      BoardSource source, Manifest manifest, Path cacheDirectory, Listener listener) {
+      BoardSource source,
+      Manifest manifest,
+      TrusteeId self,
+      Path cacheDirectory,
+      Listener listener) {
     this.cache = new VerifiedLogCache(cacheDirectory, manifest.getLogIdentity());
     this.source = source;
     this.manifest = manifest;
+    this.self = self;
     this.listener = listener;
   }
 
@@ -57,8 +64,12 @@ public final class LogFollower implements AutoCloseable {
    * starts with those entries.
    */
   public static LogFollower start(
-      BoardSource source, Manifest manifest, Path cacheDirectory, Listener listener) {
-    LogFollower follower = new LogFollower(source, manifest, cacheDirectory, listener);
+      BoardSource source,
+      Manifest manifest,
+      TrusteeId self,
+      Path cacheDirectory,
+      Listener listener) {
+    LogFollower follower = new LogFollower(source, manifest, self, cacheDirectory, listener);
     follower.thread.start();
     return follower;
   }
@@ -91,10 +102,7 @@ public final class LogFollower implements AutoCloseable {
   private void followLog() throws IOException {
     ElectionState state =
         new ElectionState(manifest, retryUntilAvailable(board -> board.readRoll(manifest)));
-    // An honest replica answers within one tick interval.
-    Duration hedgeDelay = Duration.ofMillis(manifest.getTimeouts().tickIntervalMs() * 3 / 2);
-    LogCursor cursor =
-        new LogCursor(source, manifest.getLogIdentity(), hedgeDelay, replayCache(state));
+    LogCursor cursor = new LogCursor(source, manifest.getLogIdentity(), replayCache(state));
     TiledLog.BatchConsumer verification =
         entries -> {
           state.verifyAndApply(entries);
@@ -104,7 +112,8 @@ public final class LogFollower implements AutoCloseable {
     long ballotCount = state.getSnapshot().turnout().ballotCount();
     while (!termination.isDone()) {
       Optional<CertifiedCheckpoint> checkpoint =
-          retryUntilAvailable(_ -> cursor.readEntries(verification));
+          retryUntilAvailable(
+              _ -> cursor.readEntries(computeHedgeDelay(state.getSnapshot()), verification));
       if (checkpoint.isPresent()) {
         ElectionSnapshot snapshot = state.getSnapshot();
         listener.acceptState(snapshot, checkpoint.get());
@@ -118,6 +127,21 @@ public final class LogFollower implements AutoCloseable {
         ballotCount = snapshot.turnout().ballotCount();
       }
     }
+  }
+
+  /**
+   * An honest replica answers within one tick interval. A trustee that may get the next lease asks
+   * all replicas at once, because its turn would run while it waited for silent ones.
+   */
+  private Duration computeHedgeDelay(ElectionSnapshot snapshot) {
+    boolean mayGetNextLease =
+        snapshot
+            .cascade()
+            .filter(cascade -> cascade.getSealedListHash().isEmpty())
+            .filter(cascade -> cascade.findShuffle(self).isEmpty())
+            .filter(cascade -> cascade.predictNextHolder().orElse(self).equals(self))
+            .isPresent();
+    return Duration.ofMillis(mayGetNextLease ? 0 : manifest.getTimeouts().tickIntervalMs() * 3 / 2);
   }
 
   private LogPosition replayCache(ElectionState state) throws InterruptedIOException {

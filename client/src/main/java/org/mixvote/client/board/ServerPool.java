@@ -131,7 +131,10 @@ final class ServerPool<S> {
                   : MAXIMUM_HEDGE_DELAY);
       if (success.isPresent()) {
         int orderIndex = success.get().orderIndex();
-        order.subList(0, orderIndex).forEach(member -> member.statistics().recordSuspicion());
+        // Servers that were called at the same time as the fastest one need not be slow.
+        if (hedgeDelay.isPositive()) {
+          order.subList(0, orderIndex).forEach(member -> member.statistics().recordSuspicion());
+        }
         order.get(orderIndex).statistics().clearSuspicion(startNanos);
         return success.get().value();
       }

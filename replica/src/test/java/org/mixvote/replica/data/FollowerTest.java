@@ -6,7 +6,9 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.LinkedBlockingQueue;
@@ -14,13 +16,18 @@ import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.BiConsumer;
 import java.util.function.Function;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.mixvote.client.board.BoardSource;
 import org.mixvote.client.board.LogFollower;
+import org.mixvote.election.manifest.Timeouts;
+import org.mixvote.election.participant.TrusteeId;
 import org.mixvote.election.state.ElectionSnapshot;
 import org.mixvote.election.state.InvalidLogException;
+import org.mixvote.election.state.cascade.Cascade;
+import org.mixvote.election.state.cascade.Lease;
 import org.mixvote.election.testing.ElectionDriver;
 import org.mixvote.election.testing.TestElection;
 import org.mixvote.tlog.BoardPaths;
@@ -29,6 +36,7 @@ import org.mixvote.tlog.LogSegment;
 import org.mixvote.tlog.checkpoint.CertifiedCheckpoint;
 import org.mixvote.tlog.checkpoint.ForkException;
 import org.mixvote.tlog.entry.Tick;
+import org.mixvote.tlog.merkle.MerkleProofs;
 import org.mixvote.transport.Futures;
 import org.mixvote.transport.http.HttpEndpoint;
 import org.mixvote.transport.http.Request;
@@ -39,6 +47,7 @@ import org.mixvote.transport.http.Router;
 @Timeout(120)
 class FollowerTest {
   private static final TestElection ELECTION = new TestElection(7, 2, 3);
+  private static final TrusteeId MIXER = TrusteeId.ofMixer(0);
   private static final String SEGMENT_ROUTE = "/" + BoardPaths.SEGMENT;
 
   private final BlockingQueue<ElectionSnapshot> snapshots = new LinkedBlockingQueue<>();
@@ -81,6 +90,81 @@ class FollowerTest {
         assertThat(snapshot.logSize()).isEqualTo(nextSize);
         assertThat(snapshot.clock().timeMs()).isEqualTo(nextSize);
       }
+    }
+  }
+
+  @Test
+  void nextHolderSeesItsLeaseWithoutWaitingForSilentReplicas() throws Exception {
+    // The hedge delay follows the tick interval, so one silent replica would outlast this test.
+    Timeouts timeouts = new Timeouts(500, 4000, 5000, 600_000, 700_000, 600_000, 5000, 8, 30_000);
+    TestElection election =
+        new TestElection(
+            7, 2, 3, builder -> builder.setTimeouts(timeouts).setMinimumBallotCount(1));
+    ElectionDriver driver = new ElectionDriver(election);
+    driver.openPolls();
+    driver.decideCommitment(MIXER, true);
+    driver.castBallot(0, 1);
+    driver.closePolls();
+    MemoryLog log = new MemoryLog(election);
+    Map<Long, LogSegment> segments = new HashMap<>();
+    segments.put(0L, LogSegment.read(log, 0, log.appendEntries(driver.getLog())));
+    int closedLogSize = driver.getLog().size();
+    IntStream.range(0, 7).forEach(_ -> driver.advanceUptime(1));
+    driver.postReady(MIXER);
+    for (int index = closedLogSize; index < driver.getLog().size(); index++) {
+      CertifiedCheckpoint checkpoint = log.appendEntries(List.of(driver.getLog().get(index)));
+      segments.put((long) index, LogSegment.read(log, index, checkpoint));
+    }
+    BiConsumer<Integer, Router> mocks =
+        (index, router) ->
+            router.addGet(
+                SEGMENT_ROUTE,
+                DataCluster.MOCK_LIMIT,
+                request -> {
+                  long startIndex = request.getLongQueryParameter("start", 0);
+                  return segments.containsKey(startIndex) && (startIndex == 0 || index >= 2)
+                      ? serveSegment(segments.get(startIndex))
+                      : new CompletableFuture<>();
+                });
+    CompletableFuture<Lease> lease = new CompletableFuture<>();
+
+    try (DataCluster cluster = new DataCluster(election, directory, mocks);
+        LogFollower _ =
+            LogFollower.start(
+                cluster.openPublicSource(0, 1, 2, 3, 4, 5, 6),
+                election.getManifest(),
+                MIXER,
+                directory.resolve("cache"),
+                (snapshot, _) ->
+                    snapshot.cascade().flatMap(Cascade::getLease).ifPresent(lease::complete))) {
+      assertThat(lease).succeedsWithin(Duration.ofMinutes(1)).isEqualTo(driver.getLease());
+    }
+  }
+
+  @Test
+  void refusesAnAuthenticSegmentThatIsTruncated() throws Exception {
+    CertifiedCheckpoint checkpoint = otherLog.appendEntries(MemoryLog.createTicks(0, 3));
+    LogSegment whole = LogSegment.read(otherLog, 0, checkpoint);
+    LogSegment truncated =
+        new LogSegment(
+            whole.start(),
+            whole.entries().subList(0, 1),
+            MerkleProofs.buildConsistencyProof(otherLog, 1, 3),
+            checkpoint);
+    BlockingQueue<Long> startIndexes = new LinkedBlockingQueue<>();
+    RouteHandler handler =
+        request -> {
+          startIndexes.add(request.getLongQueryParameter("start", 0));
+          return serveSegment(truncated);
+        };
+
+    try (DataCluster cluster =
+            new DataCluster(
+                ELECTION,
+                directory,
+                (_, router) -> router.addGet(SEGMENT_ROUTE, DataCluster.MOCK_LIMIT, handler));
+        LogFollower _ = startFollower(cluster.openPublicSource(0))) {
+      assertThat(List.of(startIndexes.take(), startIndexes.take())).containsExactly(0L, 0L);
     }
   }
 
@@ -216,6 +300,7 @@ class FollowerTest {
     return LogFollower.start(
         source,
         ELECTION.getManifest(),
+        MIXER,
         directory.resolve("cache"),
         (snapshot, _) -> snapshots.add(snapshot));
   }

@@ -51,6 +51,7 @@ final class RemoteBoard implements TrusteeBoard, AutoCloseable {
     return LogFollower.start(
         connection.getSource(),
         manifest,
+        manifest.requireTrustee(key),
         TrusteeDirectory.getCacheDirectory(dataDirectory).resolve("log"),
         (snapshot, checkpoint) -> {
           relay.recordSnapshot(snapshot);
