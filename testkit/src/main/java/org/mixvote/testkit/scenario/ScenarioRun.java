@@ -37,6 +37,7 @@ import org.mixvote.rehearsal.workload.Workload;
 import org.mixvote.rehearsal.workload.WorkloadReader;
 import org.mixvote.replica.Replica;
 import org.mixvote.testkit.fault.FaultAction;
+import org.mixvote.testkit.fault.FaultMode;
 import org.mixvote.testkit.fault.FaultPhase;
 import org.mixvote.testkit.fault.FaultSchedule;
 import org.mixvote.testkit.history.HistoryChecker;
@@ -198,6 +199,8 @@ final class ScenarioRun {
       progress.reportPeriodically(() -> "waiting for the remaining faults");
       Thread.sleep(CHECKPOINT_INTERVAL);
     }
+    // This flood replaces its sender's own catch-up requests, and the sender must recover too.
+    injector.endFaults(FaultMode.FLOOD_BLOCK_REQUESTS);
     long startNanos = System.nanoTime();
     List<String> lags = new ArrayList<>();
     for (TrusteeId node : manifest.getTrustees()) {

@@ -14,6 +14,7 @@ import java.util.stream.Stream;
 import org.mixvote.election.participant.TrusteeId;
 import org.mixvote.testkit.fault.Fault;
 import org.mixvote.testkit.fault.FaultAction;
+import org.mixvote.testkit.fault.FaultMode;
 import org.mixvote.testkit.fault.FaultPhase;
 import org.mixvote.testkit.fault.Operation;
 import org.mixvote.testkit.fault.Trigger;
@@ -116,6 +117,15 @@ public final class FaultInjector {
   public synchronized ActiveFaults getActiveFaults(TrusteeId node) {
     return new ActiveFaults(
         version, streamFaultsInForce(node).filter(fault -> fault.action().isByzantine()).toList());
+  }
+
+  /** Ends the faults with {@code mode}, at every node. */
+  public synchronized void endFaults(FaultMode mode) throws IOException, InterruptedException {
+    for (FaultRun run : runs) {
+      if (run.isInForce() && run.fault.mode() == mode) {
+        endFault(run);
+      }
+    }
   }
 
   public synchronized boolean isDisabled(TrusteeId node) {
