@@ -2,6 +2,7 @@ import assert from "node:assert/strict";
 import { type Fixture, STEP_TIMEOUT_MS } from "./fixture";
 import { alterCredentialStatements, alterResponses } from "./altered-responses";
 import {
+  assertOnlyBallotIsStored,
   CAST_BUTTON,
   CAST_ROUTE,
   castBallot,
@@ -10,7 +11,6 @@ import {
   downloadFile,
   inspectScreen,
   prepareBallot,
-  readStorage,
   readValue,
   recordBallots,
   SAVED,
@@ -94,7 +94,7 @@ export function registerFaultTests({ cluster, testInBrowser }: Fixture): void {
     await page.getByRole("progressbar").waitFor();
     await inspectScreen(page, "sending", "receipt");
     await waitForText(page, UNCONFIRMED);
-    assert.ok((await readStorage(page)).includes([...ballots][0]!));
+    await assertOnlyBallotIsStored(page, ballots);
     await page.route(CAST_ROUTE, (route) => route.abort());
     await page.reload();
     assert.equal(await readValue(page, "Voter number"), "5");

@@ -41,6 +41,17 @@ export async function readStorage(page: Page): Promise<string[]> {
   return entries.map(([, value]) => value).filter((value) => !sessionValue.test(value));
 }
 
+/** The device stores a pending ballot, and so does the snapshot of its tab. */
+export async function assertOnlyBallotIsStored(page: Page, ballots: Set<string>): Promise<void> {
+  const values = await readStorage(page);
+  const snapshot =
+    /^{"sessionId":"0\.\w+","idleDeadlineMs":\d+,"progress":"cast","entry":"(\w+)"}$/;
+  assert.deepEqual(
+    values.map((value) => value.replace(snapshot, "$1")),
+    [...ballots, ...ballots],
+  );
+}
+
 /** Returns the set, growing from now on, of the distinct ballots that `page` sends. */
 export function recordBallots(page: Page): Set<string> {
   const ballots = new Set<string>();

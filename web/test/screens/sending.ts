@@ -2,6 +2,7 @@ import assert from "node:assert/strict";
 import type { Page } from "playwright-core";
 import { computeTrackingCode, parseReceipt } from "../../src/protocol/receipt";
 import {
+  assertOnlyBallotIsStored,
   CAST_BUTTON,
   castBallot,
   clickButton,
@@ -9,6 +10,7 @@ import {
   prepareBallot,
   readScreen,
   readValue,
+  recordBallots,
   SAVED,
   UNCONFIRMED,
   waitForText,
@@ -55,7 +57,9 @@ export function registerSendingTests(testSite: SiteTest): void {
   });
 
   testSite("stopping after a lost response says that the ballot may count", async (page, site) => {
+    const ballots = recordBallots(page);
     await castUnderFault(page, site, () => (site.network = "losingResponses"));
+    await assertOnlyBallotIsStored(page, ballots);
     await clickButton(page, "Stop");
     await inspectScreen(page, "stopped", "but this ballot may still count");
     const fingerprint = await readValue(page, "Ballot fingerprint");
