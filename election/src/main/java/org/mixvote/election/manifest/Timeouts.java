@@ -71,7 +71,8 @@ public record Timeouts(
 
   /**
    * Returns the longest gap between the ticks of a leader that stays in office: it crosses the skew
-   * in both directions, and proposes as round 0 expires. A lower cap lets it slow the uptime.
+   * in both directions, and proposes as round 0 expires. A lower cap lets it slow the uptime. On a
+   * board whose honest leaders are slow too, round 0 is longer, and so are waits in uptime.
    */
   long computeLeaderTickGapMs() {
     return 2 * clockSkewMs + tickIntervalMs + Math.max(roundTimeoutMs, censorshipTimeoutMs / 2);
