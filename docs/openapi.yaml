@@ -517,7 +517,7 @@ components:
         attempt: {$ref: "#/components/schemas/Count"}
         start_time_ms: {$ref: "#/components/schemas/TimeMs"}
         end_time_ms: {$ref: "#/components/schemas/TimeMs"}
-        outcome: {type: string, enum: [leased, expired, pending, accepted, rejected]}
+        outcome: {type: string, enum: [leased, expired, voided, pending, accepted, rejected]}
         evidence: {type: string}
     Waiting:
       type: object

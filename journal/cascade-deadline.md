@@ -54,7 +54,11 @@ times (honest steps of 8.8 s): 100 random coalitions of 13 mixers and 2 replicas
 | Question | Rejected | Chosen |
 | --- | --- | --- |
 | How is a waiver encoded? | A new entry type or a trailing field: entries are decoded without the manifest | The high byte of the `u16` attempt, which version 1 never set |
-| First turns before second turns | A second sort key | A waiver moves its mixer to the back, as an expiry does. The order follows |
+| First turns before second turns | The queue's order alone, with waivers at the back: a voided first turn lands behind them | A second sort key |
+| How does a voided mixer answer a repeated input? | The same entry: the log holds each entry once | The attempt in `Shuffle` counts voided leases too |
+| How do verifiers name a shuffle? | By entry hash in every interface | By author, with voided ones in a separate list. Caches use the entry hash |
+| A voided step that is being verified | Cancel it: the deferred sums may already include it | Let it finish, and never start one |
+| An invalid step after a deferred, undecided one | Leave that one deferred: verdicts decide in order, so neither would be decided | Check its sums at once |
 | Which gap in the log is a lost quorum? | 5 s: two stalling leaders could restart a turn forever. 13 s: a shorter outage consumes a whole turn | 5 s once for each lease, then 13 s |
 | How long does a received `Shuffle` defer `Overdue`? | While any submission is in flight: a holder could repeat invalid ones | Only if the state admits it, and for the 13 s that f leaders can censor it |
 | Who is "out of turns" for the commitment cut-off? | The status: below a floor turns continue, so one staller among exactly 21 commitments would block the other 19 for 100 turns | Anyone past the second turn |

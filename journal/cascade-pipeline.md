@@ -13,7 +13,3 @@ sums in the same threads as before.
 | Who owns the deferral | One monitor, which the duty that needs a finding takes | A dedicated thread with futures: a replica's verdict would queue behind a late commitment's verification, and a failed future needs its own retry rules |
 | Who owns a decoded list | The step that produced it; `StepTable` releases it by rule | A cache by list hash: a holder could announce another list's hash and block its readers |
 | Merged equations fail | Check the newest step by itself. If it passes, check each deferred step with the plain verifier, and raise an alarm if none fails | Check only the deferred sums, as before. That takes at most three sums instead of six, but a verdict then rests on the merged form alone. Only a lagging trustee pays, and only for an invalid shuffle |
-
-**For leases that follow logged proofs.** Only `StepTable` reads the schedule. It already keeps every pending output, and `StepVerifier` resolves a
-deferral that the next step does not continue. Three things would change: `isDeferrable`, `MAXIMUM_DECODED_STEP_COUNT`, and cancelling
-a voided step, which must also leave the deferred chain. `CascadeChecker` names a shuffle by its author, and would need its entry hash.

@@ -63,7 +63,7 @@ const statusSchema = schema.object({
       node,
       start_time_ms: integer,
       end_time_ms: schema.nullish(integer),
-      outcome: schema.picklist(["leased", "expired", "pending", "accepted", "rejected"]),
+      outcome: schema.picklist(["leased", "expired", "voided", "pending", "accepted", "rejected"]),
       evidence: schema.nullish(schema.string()),
     }),
   ),

@@ -224,6 +224,7 @@ export const ENGLISH = {
   "cascade.under_review": "Being verified",
   "cascade.accepted": "Verified",
   "cascade.excluded": "Excluded",
+  "cascade.voided": "To be repeated: an earlier step was invalid",
   "cascade.expired": "Ran out of time",
   "cascade.out_of_attempts": "No attempts left",
   "cascade.evidence": "Evidence:",

@@ -228,6 +228,7 @@ export const FRENCH: typeof ENGLISH = {
   "cascade.under_review": "En vérification",
   "cascade.accepted": "Vérifié",
   "cascade.excluded": "Exclu",
+  "cascade.voided": "À refaire, car une étape précédente était invalide",
   "cascade.expired": "Délai expiré",
   "cascade.out_of_attempts": "Plus de tentative",
   "cascade.evidence": "Preuve (en anglais) :",

@@ -229,6 +229,7 @@ export const GERMAN: typeof ENGLISH = {
   "cascade.under_review": "Wird geprüft",
   "cascade.accepted": "Geprüft",
   "cascade.excluded": "Ausgeschlossen",
+  "cascade.voided": "Wird wiederholt: Ein früherer Schritt war ungültig",
   "cascade.expired": "Zeit abgelaufen",
   "cascade.out_of_attempts": "Keine Versuche mehr",
   "cascade.evidence": "Beweis (englisch):",

@@ -13,12 +13,14 @@ const CASCADE_TONES = {
   under_review: "info",
   accepted: "success",
   expired: "warning",
+  voided: "neutral",
   out_of_attempts: "warning",
   excluded: "danger",
 } as const;
 const STATES_BY_OUTCOME = {
   leased: "leased",
   expired: "expired",
+  voided: "voided",
   pending: "under_review",
   accepted: "accepted",
   rejected: "excluded",
@@ -42,7 +44,7 @@ export function CascadeCard({ election, status }: { election: Election; status: 
         (step) =>
           step.node.role === "mixer" &&
           step.node.index === node.index &&
-          step.outcome !== "expired",
+          step.outcome !== "expired" && step.outcome !== "voided",
       ),
   );
   const acceptedCount = status.trustees.filter(

@@ -1,4 +1,4 @@
-import { requireCheck } from "../../protocol/encoding";
+import { equalBytes, requireCheck } from "../../protocol/encoding";
 import { POINT_BYTE_COUNT, SCALAR_FIELD } from "../../protocol/group";
 import { computeBlobId } from "../board/blobs";
 import type { Committee, Election, Trustee } from "../election";
@@ -11,6 +11,7 @@ import { Turns } from "./turns";
 const PROOF_RECORD_BYTE_COUNT = 130;
 const LAST_REGULAR_TURN = 2;
 const MAXIMUM_ATTEMPT = 100;
+const MAXIMUM_UNDECIDED_COUNT = 4;
 const SHUFFLE_STATUSES = {
   undecided: "under review",
   accepted: "accepted",
@@ -24,8 +25,9 @@ const READY_REJECTION_CODES: Record<string, string> = {
 /** Commitments, leases, shuffles and the seal. */
 export class Cascade {
   readonly commitments = new Map<Trustee, Review<"commitment">>();
-  /** In log order. */
+  /** In log order, without the voided ones. */
   readonly shuffles = new Map<Trustee, Review<"shuffle">>();
+  readonly voidedShuffles: TrusteeEntry<"shuffle">[] = [];
   /** Each trustee's latest. */
   readonly readyEntries = new Map<Trustee, TrusteeEntry<"ready">>();
   /** Absent until the cascade starts. */
@@ -33,7 +35,9 @@ export class Cascade {
   isSealed = false;
   private ballotCount = 0;
   private lease?: { holder: Trustee; expiryUptime: number; overdueAuthors: Set<Trustee> };
-  private leaseCount = 0;
+  /** By lease number. */
+  private readonly holders: Trustee[] = [];
+  private readonly undecidedShuffles: Review<"shuffle">[] = [];
   private readonly turns: Turns;
 
   constructor(
@@ -102,22 +106,28 @@ export class Cascade {
     const { author, inputHash } = entry;
     requireCheck(!this.shuffles.has(author), "duplicate", `${author.name} has a shuffle`);
     this.requireUnsealed();
-    requireCurrentValue("attempt", entry.attempt, this.turns.getAttempt(author));
+    requireCurrentValue("attempt", entry.attempt, this.getLeaseAttempt(author));
     requireCheck(this.lease?.holder === author, "premature", `${author.name} holds no lease`);
+    const leasedHash = this.undecidedShuffles.at(-1)?.entry.output.id ?? this.currentListHash;
+    requireCheck(inputHash === leasedHash, "invalid_content", `the input hash is ${inputHash}, expected ${leasedHash}`);
+    const earlier = this.voidedShuffles.find((voided) => voided.author === author && voided.inputHash === inputHash) ?? entry;
     requireCheck(
-      inputHash === this.currentListHash,
+      earlier.output.id === entry.output.id && earlier.reply.id === entry.reply.id && equalBytes(earlier.proof, entry.proof),
       "invalid_content",
-      `the input hash is ${inputHash}, expected ${this.currentListHash}`,
+      `the shuffle differs from that of the same input at log index ${earlier.logIndex}`,
     );
     requireDimensions("output", entry.output, POINT_BYTE_COUNT, 2 * this.ballotCount);
     requireDimensions("reply", entry.reply, SCALAR_FIELD.BYTES, this.ballotCount);
-    this.shuffles.set(author, new Review(entry, this.election.weakQuorumSize));
+    const review = new Review(entry, this.election.weakQuorumSize);
+    this.shuffles.set(author, review);
+    this.undecidedShuffles.push(review);
     this.lease = undefined;
   }
 
   applyVerdict(verdict: TrusteeEntry<"verdict">): void {
     requireReplica(verdict);
     const { subject, subjectAuthor, subjectHash } = verdict;
+    requireCheck(this.voidedShuffles.every(({ entryHash }) => entryHash !== subjectHash), "obsolete", `shuffle ${subjectHash} is voided`);
     const review = this[`${subject}s`].get(subjectAuthor);
     requireCheck(review, "premature", `${subjectAuthor.name} has no ${subject}`);
     const { entry } = review;
@@ -127,17 +137,17 @@ export class Cascade {
       `the judged entry is ${subjectHash}, expected ${entry.entryHash}`,
     );
     review.applyVerdict(verdict);
-    if (entry.type === "shuffle" && review.decision === "accepted")
-      this.currentListHash = entry.output.id;
+    if (subject === "shuffle") this.decideShuffles();
+    else review.decision = review.majority ?? "undecided";
   }
 
   applyOverdue(entry: TrusteeEntry<"overdue">): void {
     const { author, leaseNumber } = entry;
     requireReplica(entry);
     requireCheck(!this.turns.isVersion1, "unauthorized", "version 1 has no Overdue entries");
-    requireCheck(leaseNumber < this.leaseCount, "premature", `lease ${leaseNumber} is not granted`);
+    requireCheck(leaseNumber < this.holders.length, "premature", `lease ${leaseNumber} is not granted`);
     requireCheck(
-      this.lease && leaseNumber === this.leaseCount - 1,
+      this.lease && leaseNumber === this.holders.length - 1,
       "obsolete",
       `lease ${leaseNumber} has ended`,
     );
@@ -152,7 +162,7 @@ export class Cascade {
   }
 
   applyTick(addedUptime: number): void {
-    this.turns.addUptime(addedUptime, this.isActive() && !this.lease);
+    this.turns.addUptime(addedUptime, this.undecidedShuffles.length === 0 && !this.lease);
     if (this.lease && this.clock.uptime >= this.lease.expiryUptime)
       this.expireLease(this.lease.holder);
   }
@@ -161,14 +171,11 @@ export class Cascade {
   advanceSchedule(): void {
     if (!this.isActive() || this.lease) return;
     const { mixer, replica } = this.election.committees;
-    const remainingMixers = mixer.members.filter((member) => this.getStatus(member) !== "accepted");
+    const remainingMixers = mixer.members.filter((member) => !this.isInChain(member));
     const dispensableCount = remainingMixers.filter((member) => this.isDispensable(member)).length;
-    this.isSealed =
-      remainingMixers.length === 0 ||
-      (this.hasFloor(mixer) &&
-        this.hasFloor(replica) &&
-        dispensableCount === remainingMixers.length);
-    if (this.isSealed) return;
+    const isComplete = remainingMixers.length === 0 || (this.hasFloor(mixer) && this.hasFloor(replica) && dispensableCount === remainingMixers.length);
+    this.isSealed = isComplete && this.undecidedShuffles.length === 0;
+    if (isComplete) return;
     const requiredCount = this.turns.isVersion1 ? 1 : remainingMixers.length;
     const needsReplica = dispensableCount >= requiredCount && !this.hasFloor(replica);
     const holder =
@@ -177,7 +184,36 @@ export class Cascade {
     const expiryUptime =
       this.clock.uptime + this.turns.computeTickExpiryMs(holder, this.ballotCount);
     this.lease = { holder, expiryUptime, overdueAuthors: new Set() };
-    this.leaseCount++;
+    this.holders.push(holder);
+  }
+
+  private decideShuffles(): void {
+    while (this.undecidedShuffles[0]?.majority) {
+      const review = this.undecidedShuffles.shift()!;
+      review.decision = review.majority!;
+      if (review.decision === "accepted") this.currentListHash = review.entry.output.id;
+      else this.voidLaterSteps();
+    }
+  }
+
+  private voidLaterSteps(): void {
+    for (const { entry } of this.undecidedShuffles.splice(0)) {
+      this.shuffles.delete(entry.author);
+      this.voidedShuffles.push(entry);
+      this.turns.moveToBack(entry.author);
+    }
+    if (this.lease) this.turns.moveToBack(this.lease.holder);
+    this.lease = undefined;
+  }
+
+  /** Returns the attempt of the trustee's live or next lease. */
+  private getLeaseAttempt(trustee: Trustee): number {
+    const leaseCount = this.holders.filter((holder) => holder === trustee).length;
+    return this.lease?.holder === trustee ? leaseCount : leaseCount + 1;
+  }
+
+  private isInChain(trustee: Trustee): boolean {
+    return (this.shuffles.get(trustee)?.decision ?? "rejected") !== "rejected";
   }
 
   private expireLease(holder: Trustee): void {
@@ -197,12 +233,12 @@ export class Cascade {
     return usableMembers.length < shuffleFloor;
   }
 
-  /** Whether the cascade has started, is not sealed, and has no shuffle under review. */
+  /** Whether the cascade has started, is not sealed, and is below its limit of undecided shuffles. */
   private isActive(): boolean {
     return (
       this.currentListHash !== undefined &&
       !this.isSealed &&
-      [...this.shuffles.values()].every((review) => review.decision !== "undecided")
+      this.undecidedShuffles.length < (this.turns.isVersion1 ? 1 : MAXIMUM_UNDECIDED_COUNT)
     );
   }
 
@@ -212,7 +248,7 @@ export class Cascade {
 
   private hasFloor({ members, shuffleFloor }: Committee): boolean {
     return (
-      members.filter((member) => this.shuffles.get(member)?.decision === "accepted").length >=
+      members.filter((member) => this.isInChain(member)).length >=
       shuffleFloor
     );
   }
@@ -244,8 +280,9 @@ export class Cascade {
   }
 
   private findReadyMember(committee: Committee): Trustee | undefined {
-    return [...this.turns.queue].find(
+    const readyMembers = [...this.turns.queue].filter(
       (trustee) => trustee.committee === committee && this.getStatus(trustee) === "ready",
     );
+    return readyMembers.find((member) => this.turns.getTurn(member) === 1) ?? readyMembers[0];
   }
 }

@@ -5,6 +5,8 @@ import type { TrusteeEntry } from "./trustee-entry";
 export class Review<Subject extends "commitment" | "shuffle"> {
   decision: "undecided" | "accepted" | "rejected" = "undecided";
   readonly verdicts: TrusteeEntry<"verdict">[] = [];
+  /** What the first f + 1 equal verdicts say. A shuffle's decision waits for the earlier ones. */
+  majority?: "accepted" | "rejected";
 
   constructor(
     readonly entry: TrusteeEntry<Subject>,
@@ -29,7 +31,7 @@ export class Review<Subject extends "commitment" | "shuffle"> {
       (other) => !other.failedCheck === !verdict.failedCheck,
     );
     if (agreeingVerdicts.length === this.decidingVerdictCount) {
-      this.decision = verdict.failedCheck ? "rejected" : "accepted";
+      this.majority ??= verdict.failedCheck ? "rejected" : "accepted";
     }
   }
 }

@@ -80,7 +80,7 @@ export class Turns {
     );
   }
 
-  private moveToBack(trustee: Trustee): void {
+  moveToBack(trustee: Trustee): void {
     this.queue.delete(trustee);
     this.queue.add(trustee);
   }

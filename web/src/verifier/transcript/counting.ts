@@ -14,7 +14,7 @@ import type { ElectionState } from "../state/election-state";
 import type { Totals } from "../state/trustee-entry";
 import { mapConcurrently } from "../threads/pipeline";
 import { createMisconductList, type TranscriptContext } from "./context";
-import { readCurrentList } from "./mixing";
+import { readList } from "./mixing";
 
 interface CountingContext extends TranscriptContext {
   decryption: Decryption;
@@ -146,7 +146,7 @@ export async function verifyCounting(
     ...transcript,
     reportMisconduct,
     decryption,
-    sealedList: await readCurrentList(transcript, Infinity),
+    sealedList: await readList(transcript, transcript.state.cascade.currentListHash!),
     verificationKeys: computeVerificationKeys(transcript.state),
   };
   const createFailure = (check: string, reason: string) => {

@@ -1,22 +1,18 @@
 /** Verifies every commitment and shuffle, and compares the results with the replicas' verdicts. */
 import { readBlob } from "../board/blobs";
-import { EntryError, type Failure, formatTrustees } from "../failure";
+import { EntryError, type Failure, findFailure, formatTrustees } from "../failure";
+import { decodeCiphertexts } from "../math/points";
 import type { Review } from "../state/review";
 import type { TrusteeEntry } from "../state/trustee-entry";
 import { mapConcurrently } from "../threads/pipeline";
 import { createMisconduct, type TranscriptContext } from "./context";
 
-/** Returns the list that was current before `logIndex`: the last accepted output, or the input. */
-export async function readCurrentList(
-  { source, state }: TranscriptContext,
-  logIndex: number,
-): Promise<Uint8Array> {
-  const predecessor = [...state.cascade.shuffles.values()].findLast(
-    ({ decision, entry }) => decision === "accepted" && entry.logIndex < logIndex,
-  );
-  return predecessor
-    ? readBlob(source, predecessor.entry.output)
-    : state.ballotBox.encodeInputList();
+/** Returns a logged output, or else the cascade's input. */
+export async function readList({ source, state }: TranscriptContext, listHash: string): Promise<Uint8Array> {
+  const { shuffles, voidedShuffles } = state.cascade;
+  const entries = [...[...shuffles.values()].map(({ entry }) => entry), ...voidedShuffles];
+  const blob = entries.find(({ output }) => output.id === listHash)?.output;
+  return blob ? readBlob(source, blob) : state.ballotBox.encodeInputList();
 }
 
 async function checkProof(
@@ -40,7 +36,7 @@ async function checkProof(
     electionKey: state.electionKey!,
     commitment: await readBlob(source, state.cascade.commitments.get(author)!.entry.commitment),
     keepList: await readBlob(source, state.cascade.readyEntries.get(author)!.keepList),
-    inputList: await readCurrentList(context, entry.logIndex),
+    inputList: await readList(context, entry.inputHash),
     outputList: await readBlob(source, entry.output),
     reply: await readBlob(source, entry.reply),
     proof,
@@ -75,9 +71,17 @@ function compareVerdicts(
   for (const item of misconduct) reportMisconduct(item, item);
 }
 
+/** An input that does not decode is not the fault of the entry's author. */
+async function checkVoidedShuffle(context: TranscriptContext, entry: TrusteeEntry<"shuffle">): Promise<void> {
+  const failure = await checkProof(context, entry);
+  if (!failure) return;
+  const inputList = await readList(context, entry.inputHash);
+  if (!findFailure(() => decodeCiphertexts(inputList))) context.reportMisconduct(entry, failure);
+}
+
 /** Returns the number of proofs. */
 export async function verifyMixing(context: TranscriptContext): Promise<number> {
-  const { commitments, shuffles } = context.state.cascade;
+  const { commitments, shuffles, voidedShuffles } = context.state.cascade;
   // A shuffle's commitment is accepted, so an invalid one fails the run before the shuffle's turn.
   const reviews = [...commitments.values(), ...shuffles.values()];
   const results = mapConcurrently(reviews, context.runner.threadCount, ({ entry }) =>
@@ -88,5 +92,6 @@ export async function verifyMixing(context: TranscriptContext): Promise<number> 
     compareVerdicts(context, review, failure);
     context.reportProgress("commitments and shuffles", ++doneCount, reviews.length);
   }
-  return reviews.length;
+  for (const entry of voidedShuffles) await checkVoidedShuffle(context, entry);
+  return reviews.length + voidedShuffles.length;
 }

@@ -1,9 +1,21 @@
 package org.mixvote.client.audit;
 
+import org.mixvote.election.verification.ProvingTrustees;
+import org.mixvote.election.verification.BlobRecords;
+import org.mixvote.tlog.blob.StoredBlob;
+import org.mixvote.tlog.blob.MemoryBlob;
+import org.mixvote.tlog.blob.Blob;
+import org.mixvote.election.state.cascade.Review;
+import org.mixvote.math.Point;
+import org.mixvote.election.entry.VerdictSubject;
+import org.mixvote.election.entry.Logged;
+import org.mixvote.election.entry.ShuffleMessage;
+import java.util.stream.IntStream;
 import static org.mixvote.election.participant.TrusteeId.ofMixer;
 import static org.mixvote.election.participant.TrusteeId.ofReplica;
 
 import java.util.List;
+import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.function.UnaryOperator;
 import org.mixvote.election.entry.OverdueMessage;
@@ -14,7 +26,7 @@ import org.mixvote.election.manifest.Timeouts;
 import org.mixvote.election.participant.TrusteeId;
 import org.mixvote.election.testing.TestElection;
 
-/** Samples for waivers, the grace, the deadline and the commitment cut-off. */
+/** Samples for waivers, the grace, the deadline, the commitment cut-off and voided steps. */
 final class TurnSamples {
   private static final long GRACE_MS = Timeouts.DEFAULT.graceMs();
   private static final TrusteeId LAST_MIXER = ofMixer(3);
@@ -29,6 +41,11 @@ final class TurnSamples {
 
   static List<Sample> listInvalidSamples() {
     return List.of(
+        Sample.ofStart("verdict-on-voided-shuffle", run -> {
+ runVoidedSteps(run);
+ Logged<ShuffleMessage> voided = run.driver.getCascade().getVoidedShuffles().getFirst();
+ run.insertMessage(ofReplica(3), Review.createPending(VerdictSubject.SHUFFLE, voided).createVerdict(Optional.empty()));
+}, "entry.obsolete"),
         startAtFloor(
                 "commitment-after-cut-off",
                 run -> run.insertMessage(LAST_MIXER, run.trustees.createCommitment(LAST_MIXER)),
@@ -87,6 +104,29 @@ final class TurnSamples {
     }
     run.driver.expireLease();
     run.runHonestStep(LAST_MIXER);
+  }
+
+  /**
+   * Mixer 0 logs a list that does not decode, mixer 1 claims to shuffle it, and mixer 2 cheats.
+   * Both later steps are voided and then repeated honestly. Only mixer 2's proof can be judged.
+   */
+  static void runVoidedSteps(SampleElection run) {
+    run.finishCasting();
+    IntStream.range(0, 3).forEach(index -> run.trustees.acquireLease(ofMixer(index)));
+    ShuffleMessage valid = run.trustees.createShuffle(UnaryOperator.identity());
+    byte[] points = new byte[valid.output().reference().recordCount() * Point.BYTE_COUNT];
+    points[0] = 7;
+    Blob blob = MemoryBlob.of(Point.BYTE_COUNT, points);
+    StoredBlob malformed = run.trustees.storeRecords(BlobRecords.open(_ -> blob, blob.getReference()));
+    run.driver.postMessage(ofMixer(0), new ShuffleMessage(1, valid.inputHash(), malformed, valid.reply(), valid.proof()));
+    run.driver.postMessage(ofMixer(1), new ShuffleMessage(1, malformed.reference().id(), valid.output(), valid.reply(), valid.proof()));
+    run.driver.postMessage(ofMixer(2), run.trustees.createShuffle(ProvingTrustees::dropFirstBallot));
+    List<Review<ShuffleMessage>> reviews = run.driver.getCascade().getShuffles();
+    run.driver.decideReview(reviews.getLast(), true);
+    run.driver.decideReview(reviews.getFirst(), false);
+    for (int count = 0; count < 2; count++) {
+      run.trustees.decideShuffle(run.trustees.createShuffle(UnaryOperator.identity()), true);
+    }
   }
 
   /** Runs {@code script} once all mixers but the last have shuffled. */

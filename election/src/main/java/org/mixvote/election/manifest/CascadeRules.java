@@ -5,6 +5,7 @@ package org.mixvote.election.manifest;
  *
  * @param microsecondsPerBallot what each ballot adds to a first turn, and twice to a second
  * @param maximumDoublingCount how often turns after the second double
+ * @param maximumUndecidedCount the number of undecided shuffles at which no lease is granted
  * @param expiresByTick whether a tick ends a lease, instead of a quorum's {@code Overdue} entries
  * @param isGraceShared whether absent mixers share one grace, which runs only between steps
  */
@@ -13,6 +14,7 @@ public record CascadeRules(
     long secondTurnMs,
     long microsecondsPerBallot,
     int maximumDoublingCount,
+    int maximumUndecidedCount,
     long graceMs,
     long deadlineMs,
     long commitmentLeadMs,
@@ -29,6 +31,7 @@ public record CascadeRules(
         2 * turnMs,
         timeouts.leaseMicrosecondsPerBallot(),
         /* maximumDoublingCount= */ 3,
+/* maximumUndecidedCount= */ 1,
         timeouts.graceMs(),
         /* deadlineMs= */ Long.MAX_VALUE,
         /* commitmentLeadMs= */ 0,
@@ -43,6 +46,7 @@ public record CascadeRules(
         settings.secondTurnMs(),
         /* microsecondsPerBallot= */ 0,
         /* maximumDoublingCount= */ 5,
+/* maximumUndecidedCount= */ 4,
         timeouts.graceMs(),
         settings.deadlineMs(),
         settings.commitmentLeadMs(),

@@ -224,7 +224,7 @@ final class Fold {
       case ShuffleMessage message -> {
         Cascade current = requireCascade();
         BlobShape.requireShapes(message, BlobShape.ofShuffle(turnout.voterCount()));
-        cascade = Optional.of(current.withShuffle(entry.withMessage(message)));
+        cascade = Optional.of(current.withShuffle(entry.withMessage(message), clock));
       }
       case OverdueMessage(int leaseNumber) ->
           cascade = Optional.of(requireCascade().withOverdue(author, leaseNumber, clock));

@@ -112,6 +112,11 @@ public final class BatchChecker implements CascadeChecker {
   }
 
   @Override
+  public Optional<VerificationException> checkVoidedShuffle(ElectionSnapshot snapshot, Logged<ShuffleMessage> shuffle) {
+    return shuffleDefects.computeIfAbsent(shuffle.entryHash(), _ -> verifier.checkVoidedShuffle(snapshot, shuffle));
+  }
+
+  @Override
   public CiphertextList getList(ElectionSnapshot snapshot, Hash listHash) {
     return Objects.requireNonNullElseGet(
         retainedList.get(listHash), () -> verifier.getList(snapshot, listHash));

@@ -1,5 +1,7 @@
 package org.mixvote.election.verification;
 
+import org.mixvote.election.entry.ShuffleMessage;
+import org.mixvote.election.entry.Logged;
 import java.util.Optional;
 import org.mixvote.common.Hash;
 import org.mixvote.common.VerificationException;
@@ -19,6 +21,9 @@ public interface CascadeChecker {
 
   /** Checks the author's commitment, and its shuffle against the input of its lease. */
   Optional<VerificationException> checkShuffle(ElectionSnapshot snapshot, TrusteeId author);
+
+  /** Checks a voided shuffle's proof. An input that does not decode is not its author's defect. */
+  Optional<VerificationException> checkVoidedShuffle(ElectionSnapshot snapshot, Logged<ShuffleMessage> shuffle);
 
   /** Returns the cascade's input or a logged output, decoded but not necessarily verified. */
   CiphertextList getList(ElectionSnapshot snapshot, Hash listHash);

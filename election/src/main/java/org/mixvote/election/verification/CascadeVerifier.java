@@ -1,5 +1,8 @@
 package org.mixvote.election.verification;
 
+import org.mixvote.common.MalformedDataException;
+import java.util.stream.Stream;
+import org.mixvote.election.entry.Logged;
 import java.util.Optional;
 import org.mixvote.common.Hash;
 import org.mixvote.common.VerificationException;
@@ -85,7 +88,13 @@ public final class CascadeVerifier implements CascadeChecker {
   /** Section "Shuffle": {@code shuffle.encoding} and {@code ccpos.*}, given a valid commitment. */
   public Optional<VerificationException> checkShuffleProof(
       ElectionSnapshot snapshot, TrusteeId author) {
-    ShuffleMessage message = getShuffleMessage(snapshot, author);
+    return checkShuffleProof(snapshot, snapshot.cascade().orElseThrow().findShuffle(author).orElseThrow().entry());
+  }
+
+  /** Checks the proof of {@code shuffle}, which may be voided. A malformed input throws. */
+  public Optional<VerificationException> checkShuffleProof(ElectionSnapshot snapshot, Logged<ShuffleMessage> shuffle) {
+    TrusteeId author = shuffle.author();
+    ShuffleMessage message = shuffle.message();
     // A malformed input is not a defect of this author, so it is decoded outside the check.
     CiphertextList input = getList(snapshot, message.inputHash());
     Point electionKey = snapshot.getElectionKey().orElseThrow();
@@ -100,13 +109,22 @@ public final class CascadeVerifier implements CascadeChecker {
   }
 
   @Override
+  public Optional<VerificationException> checkVoidedShuffle(ElectionSnapshot snapshot, Logged<ShuffleMessage> shuffle) {
+    try {
+      return checkShuffleProof(snapshot, shuffle);
+    } catch (MalformedDataException _) {
+      return Optional.empty();
+    }
+  }
+
+  @Override
   public CiphertextList getList(ElectionSnapshot snapshot, Hash listHash) {
     Cascade cascade = snapshot.cascade().orElseThrow();
     if (listHash.equals(cascade.getInput().getHash())) {
       return CiphertextList.decode(cascade.getInput());
     }
-    return cascade.getShuffles().stream()
-        .map(Review::getMessage)
+    return Stream.concat(cascade.getShuffles().stream().map(Review::entry), cascade.getVoidedShuffles().stream())
+.map(Logged::message)
         .filter(message -> message.getOutputHash().equals(listHash))
         .findFirst()
         .map(message -> CiphertextList.decode(openBlob(message.output())))

@@ -1,5 +1,6 @@
 package org.mixvote.election.verification;
 
+import org.mixvote.election.entry.Logged;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -118,6 +119,9 @@ public final class TranscriptVerifier {
       ReviewFinding finding = checkReview(snapshot, cascadeChecker, review);
       finding.requireAgreement();
       finding.listMisconduct().forEach(misconduct::add);
+    }
+    for (Logged<ShuffleMessage> voided : snapshot.cascade().map(Cascade::getVoidedShuffles).orElse(List.of())) {
+      cascadeChecker.checkVoidedShuffle(snapshot, voided).ifPresent(defect -> misconduct.add(Misconduct.of(voided, defect)));
     }
     snapshot.getTally().ifPresent(tally -> misconduct.addAll(verifyResult(snapshot, tally)));
     List<TrusteeId> acceptedShuffles =

@@ -55,7 +55,7 @@ class ManifestTest {
     assertThat(manifest.getMinimumBallotCount()).isEqualTo(10);
     assertThat(manifest.getRevoteIntervalMs()).isEqualTo(10_000);
     CascadeRules cascade =
-        new CascadeRules(13_000, 19_000, 0, 5, 30_000, 420_000, 0, false, false, true);
+        new CascadeRules(13_000, 19_000, 0, 5, 4, 30_000, 420_000, 0, false, false, true);
     RuleSettings defaults = RuleSettings.createDefault(TestElection.OPENING_TIME);
     long keyDeadlineMs = TestElection.OPENING_TIME.minusDays(2).toInstant().toEpochMilli();
     assertThat(election.createBuilder().setRuleSettings(defaults).build().getRules())
@@ -82,7 +82,7 @@ class ManifestTest {
         .startsWith("{\"format_version\":1,")
         .contains("\"grace_ms\":30000},\"replicas\":");
     CascadeRules cascade =
-        new CascadeRules(18_000, 36_000, 8, 3, 30_000, Long.MAX_VALUE, 0, true, true, false);
+        new CascadeRules(18_000, 36_000, 8, 3, 1, 30_000, Long.MAX_VALUE, 0, true, true, false);
     assertThat(Manifest.decode(bytes).getRules())
         .isEqualTo(new ElectionRules(0, false, Long.MAX_VALUE, 0, cascade, false, 0));
     assertRefused(

@@ -34,7 +34,7 @@ import org.mixvote.tlog.blob.StoredBlob;
  */
 class CascadeCoalitionTest {
   private static final long TICK_MS = 400;
-  private static final long HONEST_SHUFFLE_MS = 7600;
+  private static final long HONEST_SHUFFLE_MS = 8800;
   private static final long VERDICT_MS = 1200;
   private static final long EXPIRY_DELAY_MS = 600;
 
@@ -166,7 +166,7 @@ class CascadeCoalitionTest {
                       lease.inputHash(),
                       SHUFFLE.output(),
                       SHUFFLE.reply(),
-                      SHUFFLE.proof())));
+                      SHUFFLE.proof())), clock);
     } else if (elapsedMs >= expiryMs) {
       for (TrusteeId replica : getMembers(Role.REPLICA).subList(0, 5)) {
         cascade = cascade.withOverdue(replica, lease.number(), clock);

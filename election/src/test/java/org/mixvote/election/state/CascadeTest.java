@@ -77,14 +77,13 @@ class CascadeTest {
   @Test
   void loggedShuffleNeverExpiresBeforeItsVerdict() {
     driver.postReady(ofMixer(0));
-    driver.postReady(ofMixer(1));
     Review<ShuffleMessage> review = driver.postShuffle();
     driver.advanceUptime(10 * LEASE_MS);
     assertThat(driver.getCascade().getLease()).isEmpty();
-    assertThat(driver.getCascade().predictNextHolder()).contains(ofMixer(1));
     assertThat(driver.getSnapshot().getWaiting().trustees()).isEqualTo(REPLICAS);
     assertThat(driver.getSnapshot().getWaiting().sinceTimeMs()).isEqualTo(review.entry().timeMs());
     driver.decideReview(review, true);
+    driver.postReady(ofMixer(1));
     assertThat(driver.getLease().inputHash()).isEqualTo(review.getMessage().getOutputHash());
   }
 

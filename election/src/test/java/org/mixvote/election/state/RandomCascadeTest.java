@@ -47,7 +47,7 @@ class RandomCascadeTest {
     for (int step = 0; step < RANDOM_STEP_COUNT; step++) {
       switch (random.nextInt(4)) {
         case 0 -> driver.advanceUptime(random.nextInt(40_000));
-        case 1 -> advanceStep(driver);
+        case 1 -> advanceStep(driver, random);
         default -> requestLease(driver, MANIFEST.getTrustees().get(random.nextInt(12)));
       }
       assertRefusalsStayPermanent(driver.getState(), requests, refusedIndexes);
@@ -55,7 +55,7 @@ class RandomCascadeTest {
     Optional<Hash> earlySeal = driver.getSnapshot().getSealedListHash();
     for (int step = 0; step < MAXIMUM_RECOVERY_STEP_COUNT; step++) {
       MANIFEST.getTrustees().forEach(trustee -> requestLease(driver, trustee));
-      advanceStep(driver);
+      advanceStep(driver, random);
     }
     earlySeal.ifPresent(
         hash -> assertThat(driver.getSnapshot().getSealedListHash()).contains(hash));
@@ -105,8 +105,8 @@ class RandomCascadeTest {
     }
   }
 
-  private static void advanceStep(ElectionDriver driver) {
-    if (driver.getCascade().getLease().isPresent()) {
+  private static void advanceStep(ElectionDriver driver, Random random) {
+    if (driver.getCascade().getLease().isPresent() && (driver.getCascade().getPendingShuffle().isEmpty() || random.nextBoolean())) {
       driver.postShuffle();
     } else {
       driver

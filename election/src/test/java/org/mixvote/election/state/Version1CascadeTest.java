@@ -41,6 +41,7 @@ class Version1CascadeTest {
     driver.postReady(ofMixer(0));
     var review = driver.postShuffle();
     driver.advanceUptime(10 * LEASE_MS);
+    assertThat(driver.getCascade().getLease()).isEmpty();
     driver.decideReview(review, true);
     assertThat(driver.getLease().holder()).isEqualTo(ofMixer(2));
     assertThat(driver.getCascade().getRemainingGraceMs(ofMixer(4))).isEqualTo(GRACE_MS);

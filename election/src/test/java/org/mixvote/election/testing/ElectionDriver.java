@@ -197,7 +197,7 @@ public final class ElectionDriver {
     postMessage(
         getLease().holder(),
         placeholders.createShuffle(getLease(), getSnapshot().turnout().voterCount()));
-    return getCascade().getPendingShuffle().orElseThrow();
+    return getCascade().getShuffles().getLast();
   }
 
   /** Lets the turn of the live lease elapse, and posts the entries that then end it. */

@@ -31,6 +31,10 @@ final class OverdueDuty implements Duty {
       return;
     }
     timer.recordView(lease.get(), readClockMs());
+    // The holder of an invalid input cannot answer, and keeps its turn when that is rejected.
+    if (snapshot.cascade().flatMap(Cascade::getPendingShuffle).isPresent()) {
+      return;
+    }
     // The turn can end between two ticks, but only a recent view shows that the quorum is intact.
     long remainingMs = computeRemainingMs(lease.get());
     if (remainingMs > 2 * snapshot.manifest().getTimeouts().tickIntervalMs()

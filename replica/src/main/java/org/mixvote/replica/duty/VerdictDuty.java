@@ -1,5 +1,7 @@
 package org.mixvote.replica.duty;
 
+import org.mixvote.common.Hash;
+import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
@@ -25,7 +27,7 @@ import org.mixvote.trustee.pipeline.StepStatus;
 final class VerdictDuty implements Duty {
   private final DutyContext context;
   private final VerdictSubject subject;
-  private final Map<TrusteeId, VerdictMessage> verdicts = new HashMap<>();
+  private final Map<Hash, VerdictMessage> verdictsByEntryHash = new HashMap<>();
 
   VerdictDuty(DutyContext context, VerdictSubject subject) {
     this.context = context;
@@ -34,24 +36,25 @@ final class VerdictDuty implements Duty {
 
   @Override
   public void handleSnapshot(ElectionSnapshot snapshot) throws InterruptedException {
+    List<Review<?>> batch = new ArrayList<>();
     for (Review<?> review : getReviews(snapshot)) {
-      if (review.awaitsVerdict(context.self())) {
-        publishVerdict(snapshot, review);
+      if (!review.awaitsVerdict(context.self())) {
+        continue;
+      }
+      batch.add(review);
+      // A deferred shuffle gets its finding with a later one, here or in a newer snapshot.
+      if (subject == VerdictSubject.COMMITMENT
+          || context.pipeline().verifyOrDeferShuffles(snapshot, review.getAuthor()) == StepStatus.CHECKED) {
+        publishVerdicts(snapshot, batch);
+        batch.clear();
       }
     }
   }
 
-  private void publishVerdict(ElectionSnapshot snapshot, Review<?> review)
-      throws InterruptedException {
-    TrusteeId author = review.getAuthor();
-    // A shuffle is deferred only after faster replicas have accepted it, so it needs no verdict.
-    if (subject == VerdictSubject.SHUFFLE
-        && context.pipeline().verifyOrDeferShuffles(snapshot, author) == StepStatus.DEFERRED) {
-      return;
+  private void publishVerdicts(ElectionSnapshot snapshot, List<Review<?>> reviews) throws InterruptedException {
+    for (Review<?> review : reviews) {
+      context.publisher().publishMessage(verdictsByEntryHash.computeIfAbsent(review.entry().entryHash(), _ -> computeVerdict(snapshot, review)));
     }
-    context
-        .publisher()
-        .publishMessage(verdicts.computeIfAbsent(author, _ -> computeVerdict(snapshot, review)));
   }
 
   private Collection<? extends Review<?>> getReviews(ElectionSnapshot snapshot) {

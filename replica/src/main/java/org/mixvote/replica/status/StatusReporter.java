@@ -117,7 +117,8 @@ public final class StatusReporter {
     Optional<Review<ShuffleMessage>> shuffle =
         cascade
             .findShuffle(lease.holder())
-            .filter(review -> review.getMessage().attempt() == lease.attempt());
+            .filter(review -> lease.isCompletedBy(review.entry()));
+    String leaseOutcome = leaseRecord.isVoided() ? "voided" : "leased";
     return new CascadeStep(
         Node.of(lease.holder()),
         lease.attempt(),
@@ -125,7 +126,7 @@ public final class StatusReporter {
         leaseRecord.endTimeMs().isPresent() ? leaseRecord.endTimeMs().getAsLong() : null,
         shuffle
             .map(review -> formatName(review.status()))
-            .orElse(leaseRecord.hasExpired() ? "expired" : "leased"),
+            .orElse(leaseRecord.hasExpired() ? "expired" : leaseOutcome),
         shuffle
             .filter(review -> review.status() == ReviewStatus.REJECTED)
             .map(StatusReporter::describeEvidence)

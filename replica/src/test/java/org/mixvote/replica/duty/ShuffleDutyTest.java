@@ -1,5 +1,13 @@
 package org.mixvote.replica.duty;
 
+import org.mixvote.election.verification.Misconduct;
+import org.mixvote.election.verification.TranscriptReport;
+import org.mixvote.election.state.cascade.CascadeStatus;
+import org.mixvote.tlog.blob.MemoryBlob;
+import org.mixvote.math.Point;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.mixvote.election.testing.TestElection;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.nio.file.Path;
@@ -76,7 +84,9 @@ class ShuffleDutyTest extends TrusteeFixture {
   }
 
   @Test
-  void shuffleOfAPendingListIsComputedButNeverSentIfThatListIsRejected() throws Exception {
+  void version1ShuffleOfAPendingListIsNeverSentIfThatListIsRejected() throws Exception {
+    election = new TestElection(4, 4, 13, builder -> builder.setTimeouts(MANIFEST.getTimeouts()).setRuleSettings(null));
+    board = new InMemoryBoard(election);
     TrusteeId cheater = MIXERS.get(1);
     getInterceptor(cheater).inputFault = list -> new CiphertextList(list.first(), list.first());
     MIXERS.forEach(
@@ -127,6 +137,33 @@ class ShuffleDutyTest extends TrusteeFixture {
     assertThat(interceptor.uploads)
         .filteredOn(upload -> upload.recordCount() == 2 * BALLOT_COUNT)
         .containsOnly(sent.output().reference());
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void holderOfAnInvalidInputShufflesAgainWithTheNextGeneration(boolean isDecodable) throws Exception {
+    Interceptor cheater = getInterceptor(MIXERS.get(1));
+    byte[] points = new byte[2 * BALLOT_COUNT * Point.BYTE_COUNT];
+    points[0] = (byte) (isDecodable ? 0 : 7);
+    StoredBlob output = board.storeBlob(MemoryBlob.of(Point.BYTE_COUNT, points));
+    cheater.messageFault = message -> message instanceof ShuffleMessage shuffle
+        ? new ShuffleMessage(1, shuffle.inputHash(), output, shuffle.reply(), shuffle.proof()) : message;
+    MIXERS.forEach(mixer -> getInterceptor(mixer).isWithheld = ReadyMessage.class::isInstance);
+    cheater.isWithheld = _ -> false;
+    startTrusteesExcept();
+    awaitPrecomputation();
+    REPLICAS.forEach(replica -> getInterceptor(replica).isWithheld = _ -> true);
+    runVoting();
+    waitUntil(() -> getCascade().getPendingShuffle().isPresent());
+    interceptor.isWithheld = _ -> false;
+    waitUntil(() -> getCascade().getStatus(MIXER) == (isDecodable ? CascadeStatus.UNDER_REVIEW : CascadeStatus.LEASED));
+    awaitNextViews();
+
+    MANIFEST.getTrustees().forEach(trustee -> getInterceptor(trustee).isWithheld = _ -> false);
+    TranscriptReport report = awaitCorrectResult();
+    assertThat(report.acceptedShuffles()).hasSize(5).contains(MIXER);
+    assertThat(report.misconduct()).extracting(Misconduct::trustee).containsOnly(MIXERS.get(1));
+    assertThat(interceptor.shuffleGenerations).endsWith(1);
   }
 
   /** Only the commitment, its proof and the keep list may precede the lease. */

@@ -1,5 +1,8 @@
 package org.mixvote.testkit.history;
 
+import java.util.Comparator;
+import java.util.ArrayDeque;
+import java.util.Deque;
 import static java.util.Map.entry;
 
 import java.util.HashMap;
@@ -43,9 +46,14 @@ final class CascadeModel {
   private final Map<Trustee, Long> expiryTimesMs = new HashMap<>();
   private final Map<Trustee, Boolean> waivers = new HashMap<>();
   private final Set<Trustee> overdueAuthors = new HashSet<>();
+  private final Map<Trustee, Integer> leaseCounts = new HashMap<>();
+  private final Deque<Entry> undecidedShuffles = new ArrayDeque<>();
+
+  /** The first f + 1 equal verdicts on each entry; on a shuffle they take effect in log order. */
+  private final Map<String, Boolean> majorities = new HashMap<>();
+
   private final boolean isVersion1;
   private @Nullable Trustee holder;
-  private boolean underReview;
   private int leaseCount;
   private long uptimeSinceCloseMs;
 
@@ -72,7 +80,7 @@ final class CascadeModel {
 
   void advanceUptime(long elapsedMs) {
     uptimeSinceCloseMs += elapsedMs;
-    idleMs += holder == null && !underReview ? elapsedMs : 0;
+    idleMs += holder == null && undecidedShuffles.isEmpty() ? elapsedMs : 0;
     remainingLeaseMs -= elapsedMs;
     if (isVersion1 && holder != null && remainingLeaseMs <= 0) {
       expireLease(holder);
@@ -90,7 +98,7 @@ final class CascadeModel {
     if (!currentListHash.isEmpty()
         && entry.index() < sealLogSize
         && holder == null
-        && !underReview) {
+        && undecidedShuffles.size() < (isVersion1 ? 1 : 4)) {
       sealOrGrantLease(entry.index() + 1);
     }
   }
@@ -142,13 +150,13 @@ final class CascadeModel {
     Fields body = entry.openBody();
     if (violations.require(
         author.equals(holder)
-            && body.readInteger(2) == getAttempt(author)
-            && body.readHash().equals(currentListHash),
+            && body.readInteger(2) == leaseCounts.getOrDefault(author, 0)
+            && body.readHash().equals(getLeasedListHash()),
         Check.SHUFFLE_WITHOUT_LEASE,
         entry)) {
       shuffles.put(author, entry);
       holder = null;
-      underReview = true;
+      undecidedShuffles.add(entry);
     }
   }
 
@@ -161,30 +169,68 @@ final class CascadeModel {
     Set<Trustee> replicas =
         replicasByVerdict.computeIfAbsent(entryId + valid, _ -> new HashSet<>());
     replicas.add(entry.getAuthor());
-    if (replicas.size() > archive.getFaultLimit()
-        && decisions.putIfAbsent(entryId, valid) == null) {
-      underReview &= !isShuffleVerdict;
-      if (!valid) {
-        excludedTrustees.add(subject);
-      } else if (isShuffleVerdict && shuffles.containsKey(subject)) {
-        acceptedTrustees.add(subject);
-        currentListHash = shuffles.get(subject).openBody().skipBytes(2 + 32).readHash();
+    if (replicas.size() <= archive.getFaultLimit() || majorities.putIfAbsent(entryId, valid) != null) {
+      return;
+    }
+    if (isShuffleVerdict) {
+      decideShuffles();
+    } else {
+      recordDecision(entryId, subject, valid);
+    }
+  }
+
+  private void decideShuffles() {
+    while (!undecidedShuffles.isEmpty()) {
+      Boolean valid = majorities.get(undecidedShuffles.getFirst().computeId());
+      if (valid == null) {
+        return;
+      }
+      Entry shuffle = undecidedShuffles.removeFirst();
+      recordDecision(shuffle.computeId(), shuffle.getAuthor(), valid);
+      if (valid) {
+        acceptedTrustees.add(shuffle.getAuthor());
+        currentListHash = readOutputHash(shuffle);
+      } else {
+        undecidedShuffles.forEach(later -> voidLease(later.getAuthor()));
+        undecidedShuffles.clear();
+        Optional.ofNullable(holder).ifPresent(this::voidLease);
+        holder = null;
       }
     }
+  }
+
+  private void recordDecision(String entryId, Trustee author, boolean valid) {
+    decisions.put(entryId, valid);
+    if (!valid) {
+      excludedTrustees.add(author);
+    }
+  }
+
+  private void voidLease(Trustee trustee) {
+    shuffles.remove(trustee);
+    readyTrustees.add(trustee);
+    moveToBack(trustee);
+  }
+
+  private String getLeasedListHash() {
+    return undecidedShuffles.isEmpty() ? currentListHash : readOutputHash(undecidedShuffles.getLast());
+  }
+
+  private static String readOutputHash(Entry shuffle) {
+    return shuffle.openBody().skipBytes(2 + 32).readHash();
   }
 
   private void sealOrGrantLease(int logSize) {
     List<Trustee> missingMixers = archive.listTrustees(Trustee.MIXER);
     missingMixers.removeAll(acceptedTrustees);
-    if (missingMixers.isEmpty()
-        || (hasFloor(Trustee.MIXER)
-            && hasFloor(Trustee.REPLICA)
-            && missingMixers.stream().allMatch(this::isDispensable))) {
+    undecidedShuffles.forEach(shuffle -> missingMixers.remove(shuffle.getAuthor()));
+    boolean isComplete = missingMixers.isEmpty() || (hasFloor(Trustee.MIXER) && hasFloor(Trustee.REPLICA) && missingMixers.stream().allMatch(this::isDispensable));
+    if (isComplete && undecidedShuffles.isEmpty()) {
       sealLogSize = logSize;
       return;
     }
     boolean needsReplica =
-        !hasFloor(Trustee.REPLICA)
+        !hasFloor(Trustee.REPLICA) && !missingMixers.isEmpty()
             && (isVersion1
                 ? missingMixers.stream().anyMatch(this::isDispensable)
                 : missingMixers.stream().allMatch(this::isDispensable));
@@ -196,8 +242,9 @@ final class CascadeModel {
       readyTrustees.remove(holder);
       overdueAuthors.clear();
       leaseCount++;
+      leaseCounts.merge(holder, 1, Integer::sum);
       remainingLeaseMs = leaseDurationMs << Math.min(getAttempt(holder) - 1, 4);
-      leaseLogSizes.putIfAbsent(new Lease(holder, currentListHash), logSize);
+      leaseLogSizes.putIfAbsent(new Lease(holder, getLeasedListHash()), logSize);
     }
   }
 
@@ -205,6 +252,7 @@ final class CascadeModel {
     return queue.stream()
         .filter(trustee -> trustee.role().equals(role) && readyTrustees.contains(trustee))
         .filter(trustee -> !shuffles.containsKey(trustee) && !isIneligible(trustee))
+        .sorted(Comparator.comparing(trustee -> getTurn(trustee) > 1))
         .findFirst();
   }
 
@@ -215,8 +263,11 @@ final class CascadeModel {
         || (!readyTrustees.contains(mixer) && awaitedMs >= archive.getTimeout("grace_ms"));
   }
 
+  private int getTurn(Trustee trustee) {
+    return getAttempt(trustee) + (waivers.getOrDefault(trustee, isLate(trustee)) ? 1 : 0);
+  }
+
   private boolean isIneligible(Trustee trustee) {
-    int turn = getAttempt(trustee) + (waivers.getOrDefault(trustee, isLate(trustee)) ? 1 : 0);
     boolean isPastDeadline =
         !isVersion1
             && trustee.role().equals(Trustee.MIXER)
@@ -224,7 +275,7 @@ final class CascadeModel {
                 > archive.manifest.requiredAt("/rules/cascade/deadline_ms").asLong();
     return excludedTrustees.contains(trustee)
         || getAttempt(trustee) > MAXIMUM_ATTEMPT
-        || (hasFloor(trustee.role()) && turn > (isPastDeadline ? 1 : 2));
+        || (hasFloor(trustee.role()) && getTurn(trustee) > (isPastDeadline ? 1 : 2));
   }
 
   private boolean isLate(Trustee trustee) {
@@ -234,7 +285,7 @@ final class CascadeModel {
   }
 
   private boolean hasFloor(String role) {
-    return acceptedTrustees.stream().filter(trustee -> trustee.role().equals(role)).count()
+    return shuffles.keySet().stream().filter(trustee -> trustee.role().equals(role) && !excludedTrustees.contains(trustee)).count()
         > archive.listTrustees(role).size() / (role.equals(Trustee.MIXER) ? 2 : 3);
   }
 

@@ -1,5 +1,8 @@
 package org.mixvote.testkit.node;
 
+import org.mixvote.election.verification.CascadeVerifier;
+import org.mixvote.election.state.cascade.LeaseRecord;
+import org.mixvote.election.state.cascade.Lease;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -122,18 +125,14 @@ final class CheatingProver extends ForwardingProver {
     return faultsByBlobId.getOrDefault(blob.id(), List.of());
   }
 
-  /** Returns a valid shuffle of the current list that differs from the trustee's regular one. */
+  /** Returns a valid shuffle of the leased list that differs from the trustee's regular one. */
   ProvenShuffle proveSecondShuffle() {
     ElectionSnapshot snapshot = context.getSnapshot();
     Cascade cascade = snapshot.cascade().orElseThrow();
-    List<Review<ShuffleMessage>> accepted = cascade.getAcceptedShuffles();
-    CiphertextList input =
-        accepted.isEmpty()
-            ? CiphertextList.decode(cascade.getInput())
-            : readOutput(accepted.getLast());
-    int generation =
-        SECOND_SHUFFLE_GENERATION_OFFSET
-            + cascade.getGeneration(context.getSelf(), cascade.getCurrentListHash());
+    Lease lease = cascade.getLeaseHistory().reversed().stream().map(LeaseRecord::lease)
+        .filter(granted -> granted.holder().equals(context.getSelf())).findFirst().orElseThrow();
+    CiphertextList input = new CascadeVerifier(context.getManifest(), blobs).getList(snapshot, lease.inputHash());
+    int generation = SECOND_SHUFFLE_GENERATION_OFFSET + lease.generation();
     ShuffleFactors factors = precomputeFactors(snapshot.getElectionKey().orElseThrow(), generation);
     return new RecordingProver(delegate, context).shuffleList(factors, input).prover().get();
   }

@@ -224,7 +224,7 @@ final class ScenarioRun {
     if (streamCascadeSteps()
             .anyMatch(
                 step ->
-                    step.attempt() >= ABANDONED_ATTEMPT
+                    countExpiredLeases(step.node().toTrustee()) + 1 >= ABANDONED_ATTEMPT
                         && step.outcome().equals("leased")
                         && !injector.getActiveFaults(step.node().toTrustee()).faults().isEmpty())
         && !injector.hasUpcomingRecovery()) {
@@ -233,6 +233,10 @@ final class ScenarioRun {
               + ABANDONED_ATTEMPT
               + ", and no fault is due to end");
     }
+  }
+
+  private long countExpiredLeases(TrusteeId holder) {
+    return streamCascadeSteps().filter(step -> step.outcome().equals("expired") && step.node().toTrustee().equals(holder)).count();
   }
 
   private List<TrusteeId> listMissingNodes() {

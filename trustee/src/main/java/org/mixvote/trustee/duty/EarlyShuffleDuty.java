@@ -38,7 +38,8 @@ public final class EarlyShuffleDuty implements Duty {
   public void handleSnapshot(ElectionSnapshot snapshot) throws IOException {
     Optional<Cascade> cascade = snapshot.cascade().filter(context::isNextHolder);
     cascade
-        .flatMap(Cascade::getPendingShuffle)
+        .filter(current -> current.getLease().isEmpty() && current.getPendingShuffle().isPresent())
+        .map(current -> current.getShuffles().getLast())
         .map(pending -> pending.getMessage().getOutputHash())
         .filter(listHash -> !listHash.equals(speculatedInputHash))
         .ifPresent(listHash -> shufflePendingList(snapshot, listHash));

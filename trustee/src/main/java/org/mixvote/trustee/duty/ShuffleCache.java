@@ -1,5 +1,10 @@
 package org.mixvote.trustee.duty;
 
+import java.util.concurrent.TimeoutException;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.CancellationException;
+import java.util.Optional;
 import java.util.concurrent.Future;
 import java.util.concurrent.FutureTask;
 import java.util.function.Supplier;
@@ -25,6 +30,8 @@ public final class ShuffleCache {
       Supplier<Hash> seed,
       Future<ProvenShuffle> proof) {}
 
+  private static final long LEASE_RECHECK_INTERVAL_MS = 50;
+
   private final DutyContext context;
   private final FactorCache factorCache;
   private @Nullable ComputedShuffle computedShuffle;
@@ -34,12 +41,12 @@ public final class ShuffleCache {
     this.factorCache = factorCache;
   }
 
-  /** Returns the shuffle of this trustee's {@code lease}, after replacing any other one. */
+  /** Returns the shuffle of this trustee's {@code lease}, after replacing any other one. Throws {@link CancellationException} if the lease ends before its input is decoded. */
   synchronized ComputedShuffle computeLeasedShuffle(Lease lease) {
     return computeShuffle(
         lease.inputHash(),
         lease.generation(),
-        () -> context.pipeline().getList(context.getNewestSnapshot(), lease.inputHash()));
+        () -> awaitInput(lease));
   }
 
   /** Shuffles a list that is not accepted yet, unless this trustee is no longer the next holder. */
@@ -56,6 +63,27 @@ public final class ShuffleCache {
       computedShuffle.proof().cancel(true);
       computedShuffle = null;
     }
+  }
+
+  /** Reads on another thread, so that a slow input of a voided lease cannot delay the next one. */
+  private CiphertextList awaitInput(Lease lease) {
+    FutureTask<CiphertextList> input = new FutureTask<>(() -> context.pipeline().getList(context.getNewestSnapshot(), lease.inputHash()));
+    Thread.ofPlatform().name("trustee-shuffle-input").daemon().start(input);
+    while (context.getNewestSnapshot().cascade().flatMap(Cascade::getLease).equals(Optional.of(lease))) {
+      try {
+        return input.get(LEASE_RECHECK_INTERVAL_MS, TimeUnit.MILLISECONDS);
+      } catch (TimeoutException _) {
+        // The loop's condition rechecks the lease.
+      } catch (InterruptedException _) {
+        input.cancel(true);
+        Thread.currentThread().interrupt();
+        break;
+      } catch (ExecutionException exception) {
+        throw exception.getCause() instanceof RuntimeException cause ? cause
+            : new IllegalStateException("reading list " + lease.inputHash() + " failed", exception);
+      }
+    }
+    throw new CancellationException("lease " + lease.number() + " has ended");
   }
 
   private ComputedShuffle computeShuffle(

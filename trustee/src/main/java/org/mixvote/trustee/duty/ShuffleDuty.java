@@ -1,5 +1,11 @@
 package org.mixvote.trustee.duty;
 
+import org.slf4j.LoggerFactory;
+import org.slf4j.Logger;
+import org.mixvote.election.state.cascade.LeaseRecord;
+import org.mixvote.common.MalformedDataException;
+import java.util.concurrent.CancellationException;
+import java.util.List;
 import java.io.IOException;
 import java.util.Optional;
 import java.util.OptionalInt;
@@ -18,10 +24,13 @@ import org.mixvote.trustee.duty.ShuffleCache.ComputedShuffle;
 /** Announces readiness, and publishes the shuffle under the lease. */
 public final class ShuffleDuty implements Duty {
 
+  private static final Logger LOGGER = LoggerFactory.getLogger(ShuffleDuty.class);
+
   private final DutyContext context;
   private final FactorCache factorCache;
   private final ShuffleCache shuffleCache;
   private @Nullable StoredBlob keepList;
+  private @Nullable Lease abandonedLease;
 
   private @Nullable ShuffleMessage shuffleMessage;
 
@@ -44,12 +53,38 @@ public final class ShuffleDuty implements Duty {
       shuffleCache.discardShuffle();
       factorCache.discardFactors();
     } else if (lease.isPresent()) {
-      if (shuffleMessage == null || shuffleMessage.attempt() != lease.get().attempt()) {
-        shuffleMessage = uploadShuffle(lease.get());
-      }
-      context.publisher().publishMessage(shuffleMessage);
+      publishShuffle(lease.get());
     } else if (readyAttempt.isPresent()) {
       publishReady(snapshot, cascade, readyAttempt.getAsInt());
+    } else {
+      prepareAfterVoidedLease(snapshot, cascade);
+    }
+  }
+
+  private void publishShuffle(Lease lease) throws IOException, InterruptedException {
+    if (lease.equals(abandonedLease)) {
+      return;
+    }
+    try {
+      if (shuffleMessage == null || shuffleMessage.attempt() != lease.attempt()) {
+        shuffleMessage = uploadShuffle(lease);
+      }
+      context.publisher().publishMessage(shuffleMessage);
+    } catch (CancellationException exception) {
+      LOGGER.info("stopped shuffling list {}: {}", lease.inputHash(), exception.getMessage());
+    } catch (MalformedDataException exception) {
+      // The verdicts on the input's author will void this lease.
+      abandonedLease = lease;
+      LOGGER.warn("leased list {} cannot be decoded: {}", lease.inputHash(), exception.getMessage());
+    }
+  }
+
+  /** A voided holder posts no new {@code Ready}, but its next input needs the next generation. */
+  private void prepareAfterVoidedLease(ElectionSnapshot snapshot, Cascade cascade) {
+    List<LeaseRecord> ownLeases = cascade.getLeaseHistory().stream().filter(granted -> granted.lease().holder().equals(context.self())).toList();
+    if (!ownLeases.isEmpty() && ownLeases.getLast().isVoided()) {
+      int newestGeneration = ownLeases.stream().mapToInt(granted -> granted.lease().generation()).max().orElseThrow();
+      factorCache.prepareFactors(snapshot.getElectionKey().orElseThrow(), newestGeneration + 1);
     }
   }
 

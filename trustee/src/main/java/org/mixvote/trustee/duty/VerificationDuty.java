@@ -1,5 +1,8 @@
 package org.mixvote.trustee.duty;
 
+import org.mixvote.election.state.cascade.CascadeStatus;
+import org.mixvote.common.Hash;
+import java.util.Map;
 import java.io.IOException;
 import java.util.Optional;
 import java.util.Set;
@@ -34,8 +37,8 @@ public final class VerificationDuty implements Duty {
 
   private final DutyContext context;
   private final TrusteeBoard board;
-  private final Set<TrusteeId> verifiedCommitments = ConcurrentHashMap.newKeySet();
-  private final Set<TrusteeId> processedShuffles = ConcurrentHashMap.newKeySet();
+  private final Map<TrusteeId, Hash> verifiedCommitments = new ConcurrentHashMap<>();
+  private final Map<TrusteeId, Hash> processedShuffles = new ConcurrentHashMap<>();
   private @Nullable Lease awaitedLease;
 
   public VerificationDuty(DutyContext context, TrusteeBoard board) {
@@ -72,11 +75,12 @@ public final class VerificationDuty implements Duty {
   }
 
   private boolean verifyNextShuffle(ElectionSnapshot snapshot) {
+    boolean awaitsOwnLease = snapshot.cascade().filter(cascade -> cascade.getLease().isEmpty() && isNextMixer()).isPresent();
     return verifyNext(
         "verify_shuffle",
         snapshot.cascade().stream()
             .flatMap(cascade -> cascade.getShuffles().stream())
-            .filter(review -> review.status() != ReviewStatus.PENDING || !isNextMixer()),
+            .filter(review -> !review.isPending() || !awaitsOwnLease),
         processedShuffles,
         author -> checkOrDeferShuffle(snapshot, author));
   }
@@ -86,8 +90,9 @@ public final class VerificationDuty implements Duty {
       ElectionSnapshot snapshot, TrusteeId author) {
     Supplier<StepStatus> verification =
         () -> context.pipeline().verifyOrDeferShuffles(snapshot, author);
+    boolean isHolder = snapshot.cascade().orElseThrow().getStatus(context.self()) == CascadeStatus.LEASED;
     StepStatus status =
-        isNextMixer() ? Parallelism.callAtLowPriority(verification) : verification.get();
+        isNextMixer() || (isHolder && context.self().isMixer()) ? Parallelism.callAtLowPriority(verification) : verification.get();
     return status == StepStatus.CHECKED
         ? context.pipeline().checkShuffle(snapshot, author)
         : Optional.empty();
@@ -116,15 +121,13 @@ public final class VerificationDuty implements Duty {
   private boolean verifyNext(
       String step,
       Stream<? extends Review<?>> reviews,
-      Set<TrusteeId> processedAuthors,
+      Map<TrusteeId, Hash> entryHashesByAuthor,
       Function<TrusteeId, Optional<VerificationException>> check) {
-    Optional<TrusteeId> next =
-        reviews
-            .map(Review::getAuthor)
-            .filter(author -> !processedAuthors.contains(author))
-            .findFirst();
+    Optional<? extends Review<?>> next =
+        reviews.filter(review -> !review.entry().entryHash().equals(entryHashesByAuthor.get(review.getAuthor()))).findFirst();
     next.ifPresent(
-        author -> {
+        review -> {
+          TrusteeId author = review.getAuthor();
           StepTimer timer = context.startStep(step, author);
           check
               .apply(author)
@@ -132,7 +135,7 @@ public final class VerificationDuty implements Duty {
                   defect ->
                       LOGGER.warn(
                           "{} published an invalid proof: {}", author, defect.getMessage()));
-          processedAuthors.add(author);
+          entryHashesByAuthor.put(author, review.entry().entryHash());
           timer.endStep("verify");
         });
     return next.isPresent();

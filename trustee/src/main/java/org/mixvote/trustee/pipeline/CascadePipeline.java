@@ -1,5 +1,6 @@
 package org.mixvote.trustee.pipeline;
 
+import org.mixvote.election.entry.Logged;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Optional;
@@ -89,18 +90,22 @@ public final class CascadePipeline implements CascadeChecker {
 
   /**
    * Processes the logged shuffles in order, up to the author's. Once a shuffle is accepted and its
-   * output leased, what remains of it is merged into the next one, which costs a quarter as much.
+   * output leased, what remains of it is merged into the next one, which costs a quarter as much. An undecided one is merged if the next is logged, in batches of at most 3.
    *
-   * @return whether the author's step is checked or deferred
+   * @return whether the author's step is checked or deferred; or cancelled, if it is voided or follows an invalid undecided one
    * @throws VerificationException if the board's decision on one of them contradicts its finding
    */
   public StepStatus verifyOrDeferShuffles(ElectionSnapshot snapshot, TrusteeId author) {
     recordSnapshot(snapshot);
     for (Review<ShuffleMessage> shuffle : snapshot.cascade().orElseThrow().getShuffles()) {
       CascadeStep step = steps.getStep(shuffle);
+      if (steps.isObsolete(step)) {
+        verifyCheckedShuffles(snapshot);
+        return StepStatus.CANCELLED;
+      }
       if (step.isOpen()) {
         verifyCheckedShuffles(snapshot);
-        stepVerifier.checkOrDeferStep(step, () -> steps.isDeferrable(step));
+        stepVerifier.checkOrDeferStep(step);
       }
       if (shuffle.getAuthor().equals(author)) {
         verifyCheckedShuffles(snapshot);
@@ -137,6 +142,11 @@ public final class CascadePipeline implements CascadeChecker {
       stepVerifier.checkStep(step);
     }
     return step.getFinding();
+  }
+
+  @Override
+  public Optional<VerificationException> checkVoidedShuffle(ElectionSnapshot snapshot, Logged<ShuffleMessage> shuffle) {
+    return plainVerifier.checkVoidedShuffle(snapshot, shuffle);
   }
 
   @Override

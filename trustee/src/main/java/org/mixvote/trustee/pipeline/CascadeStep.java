@@ -72,8 +72,12 @@ final class CascadeStep {
     return entry;
   }
 
+  Logged<ShuffleMessage> getEntry() {
+    return entry.orElseThrow();
+  }
+
   ShuffleMessage getMessage() {
-    return entry.orElseThrow().message();
+    return getEntry().message();
   }
 
   /** Returns the defect of a checked step, or nothing if it is valid. */
@@ -166,6 +170,11 @@ final class CascadeStep {
 
   private void endWork(StepStatus nextStatus) {
     status = nextStatus;
+    releaseSums();
+  }
+
+  /** Frees the statement and the sums. A running check still completes. */
+  void releaseSums() {
     inputTerms = null;
     replyTerms = null;
     Output decoded = output;

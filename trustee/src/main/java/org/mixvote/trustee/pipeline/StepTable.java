@@ -1,5 +1,6 @@
 package org.mixvote.trustee.pipeline;
 
+import java.util.Optional;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -58,8 +59,7 @@ final class StepTable {
 
   synchronized CascadeStep getStep(Review<ShuffleMessage> shuffle) {
     return steps.values().stream()
-        .filter(step -> step.getLease().holder().equals(shuffle.getAuthor()))
-        .filter(step -> step.getLease().attempt() == shuffle.getMessage().attempt())
+        .filter(step -> step.getLease().isCompletedBy(shuffle.entry()))
         .findFirst()
         .orElseThrow();
   }
@@ -68,15 +68,27 @@ final class StepTable {
     return !steps.sequencedValues().getLast().equals(step);
   }
 
-  /** Tells whether the board needs no verdict on {@code step}, and has leased its output. */
-  boolean isDeferrable(CascadeStep step) {
-    return getCascade().getStatus(step.getLease().holder()) == CascadeStatus.ACCEPTED
-        && hasLaterLease(step);
+  boolean isAccepted(CascadeStep step) {
+    return findReview(step).filter(Review::isAccepted).isPresent();
+  }
+
+  /** Tells whether {@code step} is undecided, and a shuffle of its output is logged. */
+  boolean hasUndecidedSuccessor(CascadeStep step) {
+    return findReview(step).filter(Review::isPending).isPresent()
+        && !step.getLease().isCompletedBy(getCascade().getShuffles().getLast().entry());
+  }
+
+  /** Tells whether {@code step} is voided, or follows an undecided step that has a defect. */
+  synchronized boolean isObsolete(CascadeStep step) {
+    return isVoided(step)
+        || getCascade().getShuffles().stream().filter(Review::isPending).map(this::getStep)
+            .anyMatch(earlier -> earlier.getLease().number() < step.getLease().number()
+                && earlier.getStatus() == StepStatus.CHECKED && earlier.getFinding().isPresent());
   }
 
   /** Tells whether the live lease's output can be decoded within the limit on decoded steps. */
   synchronized boolean hasDecodingCapacity() {
-    return streamLoggedSteps().filter(CascadeStep::isOpen).count() < MAXIMUM_DECODED_STEP_COUNT;
+    return streamOutstandingSteps().count() < MAXIMUM_DECODED_STEP_COUNT;
   }
 
   /** Returns the cascade's input or a logged output. */
@@ -93,13 +105,13 @@ final class StepTable {
     if (steps.isEmpty()) {
       return;
     }
+    streamLoggedSteps().filter(this::isVoided).forEach(CascadeStep::releaseSums);
     Cascade cascade = getCascade();
     Set<Hash> neededHashes = new HashSet<>(Set.of(cascade.getCurrentListHash()));
     cascade.getShuffles().stream()
         .filter(shuffle -> shuffle.status() == ReviewStatus.PENDING)
         .forEach(shuffle -> neededHashes.add(shuffle.getMessage().getOutputHash()));
-    streamLoggedSteps()
-        .filter(CascadeStep::isOpen)
+    streamOutstandingSteps()
         .limit(MAXIMUM_DECODED_STEP_COUNT)
         .map(CascadeStep::getMessage)
         .forEach(
@@ -116,7 +128,9 @@ final class StepTable {
     for (LeaseRecord granted : cascade.getLeaseHistory()) {
       CascadeStep step =
           steps.computeIfAbsent(granted.lease(), lease -> new CascadeStep(lease, blobs));
-      if (granted.hasExpired()) {
+      cascade.getVoidedShuffles().stream().filter(granted.lease()::isCompletedBy).forEach(step::recordEntry);
+      // A logged step is never cancelled, because the deferred sums may include it.
+      if (granted.hasExpired() || (granted.isVoided() && step.findEntry().isEmpty())) {
         step.cancelWork();
       }
     }
@@ -129,6 +143,19 @@ final class StepTable {
         .filter(step -> step.getMessage().getOutputHash().equals(listHash))
         .findFirst()
         .orElseThrow(() -> new IllegalArgumentException("the log names no list " + listHash));
+  }
+
+  private Optional<Review<ShuffleMessage>> findReview(CascadeStep step) {
+    Lease lease = step.getLease();
+    return getCascade().findShuffle(lease.holder()).filter(review -> lease.isCompletedBy(review.entry()));
+  }
+
+  private boolean isVoided(CascadeStep step) {
+    return getCascade().getLeaseHistory().get(step.getLease().number()).isVoided();
+  }
+
+  private Stream<CascadeStep> streamOutstandingSteps() {
+    return streamLoggedSteps().filter(step -> step.isOpen() && !isVoided(step));
   }
 
   private Stream<CascadeStep> streamLoggedSteps() {

@@ -28,6 +28,9 @@ import org.mixvote.tlog.blob.BlobReference;
  * monitor guards that chain and the sums of every step.
  */
 final class StepVerifier {
+  /** Bounds the delay of a verdict, and the steps that one false proof forces to be rechecked. */
+  private static final int MAXIMUM_UNDECIDED_BATCH_SIZE = 3;
+
   private final CascadeVerifier plainVerifier;
   private final ShuffleSession session;
   private final CommitmentCache commitments;
@@ -97,13 +100,19 @@ final class StepVerifier {
     return openReply(step, output, reply).computeUntil(isStopped);
   }
 
-  /** Checks an open, logged step, or defers the sums that remain once {@code isDeferrable}. */
-  synchronized void checkOrDeferStep(CascadeStep step, BooleanSupplier isDeferrable) {
+  /** Checks an open, logged step, or defers its remaining sums as soon as the schedule allows. */
+  synchronized void checkOrDeferStep(CascadeStep step) {
+    processStep(step, () -> steps.isAccepted(step) ? steps.hasLaterLease(step)
+        : deferredSteps.size() + 1 < MAXIMUM_UNDECIDED_BATCH_SIZE && steps.hasUndecidedSuccessor(step));
+  }
+
+  private void processStep(CascadeStep step, BooleanSupplier isDeferrable) {
     if (!step.isOpen()) {
       return;
     }
     TrusteeId holder = step.getLease().holder();
-    if (validShuffles.isAcceptedAndValid(steps.getSnapshot(), holder)) {
+    // A shuffle that the board has not accepted is verified again, to rule out a transient fault.
+    if (steps.isAccepted(step) && validShuffles.isValid(steps.getSnapshot(), step.getEntry())) {
       step.recordFinding(Optional.empty());
     } else {
       computeOrDeferFinding(step, isDeferrable);
@@ -114,7 +123,7 @@ final class StepVerifier {
 
   /** Checks a logged step now, whether it is open or deferred. */
   synchronized void checkStep(CascadeStep step) {
-    checkOrDeferStep(step, () -> false);
+    processStep(step, () -> false);
     if (step.getStatus() == StepStatus.DEFERRED) {
       checkDeferredSteps();
     }
@@ -136,7 +145,7 @@ final class StepVerifier {
   private void recordFinding(CascadeStep step, Optional<VerificationException> defect) {
     step.recordFinding(defect);
     if (defect.isEmpty()) {
-      validShuffles.recordValidShuffle(steps.getSnapshot(), step.getLease().holder());
+      validShuffles.recordValidShuffle(steps.getSnapshot(), step.getEntry());
     }
   }
 
@@ -175,6 +184,9 @@ final class StepVerifier {
     if (ownDefect.isEmpty()) {
       hasDeferralFailed = true;
       checkDeferredSteps();
+    } else if (!deferredSteps.stream().allMatch(steps::isAccepted)) {
+      // The board cannot reject this step before it has the verdicts on those.
+      checkDeferredSteps();
     }
     return ownDefect;
   }
@@ -191,7 +203,7 @@ final class StepVerifier {
     Map<CascadeStep, VerificationException> defects = new HashMap<>();
     for (CascadeStep step : deferredSteps) {
       plainVerifier
-          .checkShuffleProof(steps.getSnapshot(), step.getLease().holder())
+          .checkShuffleProof(steps.getSnapshot(), step.getEntry())
           .ifPresent(defect -> defects.put(step, defect));
     }
     if (defects.isEmpty()) {

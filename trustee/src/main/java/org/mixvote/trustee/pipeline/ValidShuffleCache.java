@@ -1,5 +1,7 @@
 package org.mixvote.trustee.pipeline;
 
+import org.mixvote.election.entry.ShuffleMessage;
+import org.mixvote.election.entry.Logged;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -27,20 +29,15 @@ final class ValidShuffleCache {
     this.directory = directory;
   }
 
-  /**
-   * A shuffle that the board has not accepted is verified again, which rules out a transient fault.
-   */
-  boolean isAcceptedAndValid(ElectionSnapshot snapshot, TrusteeId author) {
-    return snapshot.cascade().orElseThrow().getStatus(author) == CascadeStatus.ACCEPTED
-        && directory.isPresent()
-        && Files.exists(getFile(snapshot, author));
+  boolean isValid(ElectionSnapshot snapshot, Logged<ShuffleMessage> shuffle) {
+    return directory.isPresent() && Files.exists(getFile(snapshot, shuffle));
   }
 
-  void recordValidShuffle(ElectionSnapshot snapshot, TrusteeId author) {
+  void recordValidShuffle(ElectionSnapshot snapshot, Logged<ShuffleMessage> shuffle) {
     if (directory.isEmpty()) {
       return;
     }
-    Path file = getFile(snapshot, author);
+    Path file = getFile(snapshot, shuffle);
     try {
       Files.createDirectories(directory.get());
       Files.write(file, new byte[0]);
@@ -49,15 +46,15 @@ final class ValidShuffleCache {
     }
   }
 
-  private Path getFile(ElectionSnapshot snapshot, TrusteeId author) {
-    Cascade cascade = snapshot.cascade().orElseThrow();
+  private Path getFile(ElectionSnapshot snapshot, Logged<ShuffleMessage> shuffle) {
+    TrusteeId author = shuffle.author();
     Hash key =
         ByteWriter.withLabel("mixvote/v1/valid-shuffle-cache")
             .writeHash(AuthorContexts.computeContext(snapshot.manifest(), author))
             .writeBytes(snapshot.getElectionKey().orElseThrow().toBytes())
             .writeHash(snapshot.findCommitment(author).orElseThrow().entry().entryHash())
-            .writeHash(cascade.findKeepList(author).orElseThrow().reference().id())
-            .writeHash(cascade.findShuffle(author).orElseThrow().entry().entryHash())
+            .writeHash(snapshot.cascade().orElseThrow().findKeepList(author).orElseThrow().reference().id())
+            .writeHash(shuffle.entryHash())
             .toHash();
     return directory.orElseThrow().resolve(key.toHex() + ".valid");
   }

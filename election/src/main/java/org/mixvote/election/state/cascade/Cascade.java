@@ -31,14 +31,14 @@ import org.mixvote.tlog.blob.StoredBlob;
 /**
  * The schedule of shuffles from close to seal. Immutable: each transition modifies a private copy.
  *
- * <p>At most one step is in progress, as a live lease or as a shuffle under review. So the accepted
- * shuffles form one chain from the input to the sealed list.
+ * <p>At most one lease is live, on the last output that is neither rejected nor voided. Verdicts
+ * decide in log order, so the accepted shuffles form one chain from the input to the sealed list.
  */
 public final class Cascade {
   private final Manifest manifest;
   private final CascadeInput input;
   private LeaseQueue queue;
-  private List<Review<ShuffleMessage>> shuffles = List.of();
+  private ShuffleChain chain = ShuffleChain.EMPTY;
   private SortedMap<TrusteeId, Review<CommitmentMessage>> commitments;
   private CascadeClock cascadeClock;
   private List<TrusteeId> overdueAuthors = List.of();
@@ -62,7 +62,7 @@ public final class Cascade {
     manifest = source.manifest;
     input = source.input;
     queue = source.queue;
-    shuffles = source.shuffles;
+    chain = source.chain;
     commitments = source.commitments;
     cascadeClock = source.cascadeClock;
     overdueAuthors = source.overdueAuthors;
@@ -85,7 +85,7 @@ public final class Cascade {
     return isSealed ? Optional.of(getCurrentListHash()) : Optional.empty();
   }
 
-  /** Returns the live lease: it has not expired, and its shuffle is not logged. */
+  /** Returns the live lease: it is neither expired nor voided, and its shuffle is not logged. */
   public Optional<Lease> getLease() {
     return queue.getLiveLease();
   }
@@ -94,23 +94,26 @@ public final class Cascade {
     return queue.history();
   }
 
-  /** Returns every logged shuffle, in log order. */
+  /** Returns the shuffles that are not voided, in log order: at most one of each trustee. */
   public List<Review<ShuffleMessage>> getShuffles() {
-    return shuffles;
+    return chain.reviews();
+  }
+
+  public List<Logged<ShuffleMessage>> getVoidedShuffles() {
+    return chain.voidedShuffles();
   }
 
   public List<Review<ShuffleMessage>> getAcceptedShuffles() {
-    return shuffles.stream().filter(Review::isAccepted).toList();
+    return getShuffles().stream().filter(Review::isAccepted).toList();
   }
 
   public Optional<Review<ShuffleMessage>> findShuffle(TrusteeId trustee) {
-    return getEligibility().findShuffle(trustee);
+    return chain.findShuffle(trustee);
   }
 
+  /** Returns the oldest undecided shuffle. */
   public Optional<Review<ShuffleMessage>> getPendingShuffle() {
-    return shuffles.stream()
-        .filter(shuffle -> shuffle.status() == ReviewStatus.PENDING)
-        .findFirst();
+    return chain.streamPendingShuffles().findFirst();
   }
 
   public Optional<StoredBlob> findKeepList(TrusteeId trustee) {
@@ -134,11 +137,6 @@ public final class Cascade {
   /** Tells whether the first {@code Ready} of {@code trustee} had a waiver or was late. */
   public boolean hasWaiver(TrusteeId trustee) {
     return queue.hasWaiver(trustee);
-  }
-
-  /** Returns the replicas that have logged {@code Overdue} for the latest lease. */
-  public List<TrusteeId> getOverdueAuthors() {
-    return overdueAuthors;
   }
 
   public CascadeStatus getStatus(TrusteeId trustee) {
@@ -231,7 +229,8 @@ public final class Cascade {
             && !(getRules().allowsWaivers() && trustee.isMixer() && ready.attempt() == 1),
         INVALID_CONTENT,
         () -> trustee + " may not post a waiver for attempt " + ready.attempt());
-    requireOpenAttempt(trustee, ready.attempt());
+    requireUnsealed();
+ getEligibility().requireOpenAttempt(trustee, ready.attempt(), queue.getAttempt(trustee));
     rejectIf(
         queue.isReady(trustee),
         DUPLICATE,
@@ -251,47 +250,42 @@ public final class Cascade {
     return next.sealOrGrant(clock);
   }
 
-  public Cascade withShuffle(Logged<ShuffleMessage> shuffle) {
+  public Cascade withShuffle(Logged<ShuffleMessage> shuffle, BoardClock clock) {
     TrusteeId author = shuffle.author();
-    requireOpenAttempt(author, shuffle.message().attempt());
+    requireUnsealed();
+    getEligibility().requireOpenAttempt(author, shuffle.message().attempt(), queue.getLeaseAttempt(author));
     rejectIf(
         getStatus(author) != CascadeStatus.LEASED, PREMATURE, () -> author + " holds no lease");
     Hash inputHash = shuffle.message().inputHash();
+    Hash leasedHash = getLease().orElseThrow().inputHash();
     rejectIf(
-        !inputHash.equals(getCurrentListHash()),
+        !inputHash.equals(leasedHash),
         INVALID_CONTENT,
-        () -> "inputHash is %s, but the lease names %s".formatted(inputHash, getCurrentListHash()));
+        () -> "inputHash is %s, but the lease names %s".formatted(inputHash, leasedHash));
     Cascade next = new Cascade(this);
-    next.queue = queue.withCompletion(shuffle.timeMs());
-    next.shuffles =
-        ImmutableCollections.appendElement(
-            shuffles, Review.createPending(VerdictSubject.SHUFFLE, shuffle));
-    next.stepStartTimeMs = shuffle.timeMs();
-    return next;
-  }
-
-  public Cascade withVerdict(Logged<VerdictMessage> verdict, BoardClock clock) {
-    Review<ShuffleMessage> review =
-        Review.addVerdict(findShuffle(verdict.message().trustee()), verdict, manifest);
-    Cascade next = new Cascade(this);
-    // Only a pending review takes a verdict, and only the last shuffle can be pending.
-    next.shuffles = ImmutableCollections.replaceLast(shuffles, review);
-    if (review.status() != ReviewStatus.PENDING) {
-      next.stepStartTimeMs = clock.timeMs();
-    }
+    next.chain = chain.withShuffle(shuffle);
+    next.queue = queue.withCompletion(clock.timeMs());
+    next.stepStartTimeMs = clock.timeMs();
     return next.sealOrGrant(clock);
   }
 
-  private void requireOpenAttempt(TrusteeId trustee, int attempt) {
-    requireUnsealed();
-    CascadeStatus status = getStatus(trustee);
-    rejectIf(findShuffle(trustee).isPresent(), DUPLICATE, () -> trustee + " has already shuffled");
-    rejectIf(status == CascadeStatus.EXCLUDED, UNAUTHORIZED, () -> trustee + " is excluded");
-    RejectedEntryException.requireSequenceNumber("attempt", attempt, queue.getAttempt(trustee));
-    rejectIf(
-        status == CascadeStatus.OUT_OF_ATTEMPTS,
-        LIMIT_REACHED,
-        () -> trustee + " gets no attempt " + attempt);
+  public Cascade withVerdict(Logged<VerdictMessage> verdict, BoardClock clock) {
+    Cascade next = new Cascade(this);
+    next.chain = chain.withVerdict(verdict, manifest);
+    chain.streamPendingShuffles()
+        .flatMap(pending -> next.findShuffle(pending.getAuthor()).stream())
+        .filter(review -> !review.isPending())
+        .forEach(review -> next.applyDecision(review, clock));
+    return next.sealOrGrant(clock);
+  }
+
+  private void applyDecision(Review<ShuffleMessage> review, BoardClock clock) {
+    if (!review.isAccepted()) {
+      queue = queue.withRejection(review.entry(), clock.timeMs());
+    }
+    if (getLease().isEmpty()) {
+      stepStartTimeMs = clock.timeMs();
+    }
   }
 
   private void expireLease(BoardClock clock) {
@@ -301,7 +295,7 @@ public final class Cascade {
   }
 
   private Cascade sealOrGrant(BoardClock clock) {
-    if (isSealed || !isIdle()) {
+    if (isSealed || getLease().isPresent() || chain.streamPendingShuffles().count() >= getRules().maximumUndecidedCount()) {
       return this;
     }
     isSealed = getEligibility().meetsSealCondition();
@@ -316,7 +310,7 @@ public final class Cascade {
   private void grantLease(TrusteeId holder, BoardClock clock) {
     int turn = getEligibility().getTurn(holder);
     long durationMs = getRules().computeTurnMs(turn, hasWaiver(holder), input.getBallotCount());
-    queue = queue.withGrant(holder, getCurrentListHash(), durationMs, clock);
+    queue = queue.withGrant(holder, chain.findLastOutputHash().orElseGet(input::getHash), durationMs, clock);
     overdueAuthors = List.of();
   }
 
@@ -329,6 +323,6 @@ public final class Cascade {
   }
 
   private Eligibility getEligibility() {
-    return new Eligibility(manifest, queue, cascadeClock, shuffles, commitments);
+    return new Eligibility(manifest, queue, cascadeClock, chain, commitments);
   }
 }

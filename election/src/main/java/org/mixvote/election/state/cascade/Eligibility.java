@@ -1,5 +1,11 @@
 package org.mixvote.election.state.cascade;
 
+import static org.mixvote.election.state.rejection.RejectionCode.LIMIT_REACHED;
+import static org.mixvote.election.state.rejection.RejectionCode.UNAUTHORIZED;
+import static org.mixvote.election.state.rejection.RejectionCode.DUPLICATE;
+import static org.mixvote.election.state.rejection.RejectionCode.PREMATURE;
+import static org.mixvote.election.state.rejection.RejectedEntryException.requireSequenceNumber;
+import static org.mixvote.election.state.rejection.RejectedEntryException.rejectIf;
 import java.util.List;
 import java.util.Optional;
 import java.util.SortedMap;
@@ -15,19 +21,15 @@ record Eligibility(
     Manifest manifest,
     LeaseQueue queue,
     CascadeClock clock,
-    List<Review<ShuffleMessage>> shuffles,
+    ShuffleChain chain,
     SortedMap<TrusteeId, Review<CommitmentMessage>> commitments) {
   /** The last turn of a trustee whose committee has reached its shuffle floor. */
   private static final int LAST_REGULAR_TURN = 2;
 
   private static final int MAXIMUM_ATTEMPT_COUNT = 100;
 
-  Optional<Review<ShuffleMessage>> findShuffle(TrusteeId trustee) {
-    return shuffles.stream().filter(shuffle -> shuffle.getAuthor().equals(trustee)).findFirst();
-  }
-
   CascadeStatus getStatus(TrusteeId trustee) {
-    Optional<Review<ShuffleMessage>> shuffle = findShuffle(trustee);
+    Optional<Review<ShuffleMessage>> shuffle = chain.findShuffle(trustee);
     if (shuffle.isPresent()) {
       return switch (shuffle.get().status()) {
         case PENDING -> CascadeStatus.UNDER_REVIEW;
@@ -41,12 +43,25 @@ record Eligibility(
     if (queue.getLiveLease().filter(lease -> lease.holder().equals(trustee)).isPresent()) {
       return CascadeStatus.LEASED;
     }
-    int lastTurn = trustee.isMixer() && clock.isPastDeadline() ? 1 : LAST_REGULAR_TURN;
-    if (queue.getAttempt(trustee) > MAXIMUM_ATTEMPT_COUNT
-        || (getTurn(trustee) > lastTurn && hasFloor(trustee.role()))) {
+    if (isOutOfAttempts(trustee, chain.streamUnrejectedShuffles())) {
       return CascadeStatus.OUT_OF_ATTEMPTS;
     }
     return queue.isReady(trustee) ? CascadeStatus.READY : CascadeStatus.ABSENT;
+  }
+
+  /** Rejects a {@code Ready} or {@code Shuffle} unless its author may still use {@code attempt}. */
+  void requireOpenAttempt(TrusteeId trustee, int attempt, int expectedAttempt) {
+    CascadeStatus status = getStatus(trustee);
+    rejectIf(chain.findShuffle(trustee).isPresent(),
+        attempt > expectedAttempt && chain.isVoidable(trustee) ? PREMATURE : DUPLICATE,
+        () -> trustee + " has already shuffled");
+    rejectIf(status == CascadeStatus.EXCLUDED, UNAUTHORIZED, () -> trustee + " is excluded");
+    requireSequenceNumber("attempt", attempt, expectedAttempt);
+    // A floor that includes undecided shuffles can be lost again.
+    rejectIf(
+        status == CascadeStatus.OUT_OF_ATTEMPTS,
+        isOutOfAttempts(trustee, chain.reviews().stream().filter(Review::isAccepted)) ? LIMIT_REACHED : PREMATURE,
+        () -> trustee + " gets no attempt " + attempt);
   }
 
   /** Returns the status of the trustee's commitment; one that is not logged counts as pending. */
@@ -76,6 +91,9 @@ record Eligibility(
   }
 
   boolean meetsSealCondition() {
+    if (chain.streamPendingShuffles().findAny().isPresent()) {
+      return false;
+    }
     List<TrusteeId> missing =
         streamMembers(Role.MIXER)
             .filter(mixer -> getStatus(mixer) != CascadeStatus.ACCEPTED)
@@ -89,7 +107,7 @@ record Eligibility(
   /** Below a floor turns continue, so a trustee that stalls them never becomes dispensable. */
   boolean hasFailed(TrusteeId trustee) {
     return isDispensable(trustee)
-        || (getTurn(trustee) > LAST_REGULAR_TURN && findShuffle(trustee).isEmpty());
+        || (getTurn(trustee) > LAST_REGULAR_TURN && chain.findShuffle(trustee).isEmpty());
   }
 
   /** Tells whether the cascade no longer waits for the shuffle of {@code trustee}. */
@@ -105,11 +123,19 @@ record Eligibility(
     return getStatus(trustee) == CascadeStatus.ABSENT && clock.getRemainingGraceMs(trustee) > 0;
   }
 
+  private boolean isOutOfAttempts(TrusteeId trustee, Stream<Review<ShuffleMessage>> shuffles) {
+    int lastTurn = trustee.isMixer() && clock.isPastDeadline() ? 1 : LAST_REGULAR_TURN;
+    return queue.getAttempt(trustee) > MAXIMUM_ATTEMPT_COUNT
+        || (getTurn(trustee) > lastTurn && reachesFloor(trustee.role(), shuffles));
+  }
+
+  /** Counts accepted and undecided shuffles. */
   private boolean hasFloor(Role role) {
-    return shuffles.stream()
-            .filter(shuffle -> shuffle.isAccepted() && shuffle.getAuthor().role() == role)
-            .count()
-        >= manifest.getCommittee(role).shuffleFloor();
+    return reachesFloor(role, chain.streamUnrejectedShuffles());
+  }
+
+  private boolean reachesFloor(Role role, Stream<Review<ShuffleMessage>> shuffles) {
+    return shuffles.filter(shuffle -> shuffle.getAuthor().role() == role).count() >= manifest.getCommittee(role).shuffleFloor();
   }
 
   private Stream<TrusteeId> streamMembers(Role role) {
@@ -117,8 +143,8 @@ record Eligibility(
   }
 
   private Optional<TrusteeId> findFirstReady(Role role) {
-    return queue.order().stream()
-        .filter(trustee -> trustee.role() == role && getStatus(trustee) == CascadeStatus.READY)
-        .findFirst();
+    List<TrusteeId> readyMembers = queue.order().stream()
+        .filter(trustee -> trustee.role() == role && getStatus(trustee) == CascadeStatus.READY).toList();
+    return readyMembers.stream().filter(trustee -> getTurn(trustee) == 1).findFirst().or(() -> readyMembers.stream().findFirst());
   }
 }

@@ -1,5 +1,9 @@
 package org.mixvote.election.state.cascade;
 
+import java.util.stream.Stream;
+import java.util.ArrayList;
+import org.mixvote.election.entry.ShuffleMessage;
+import org.mixvote.election.entry.Logged;
 import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
@@ -15,7 +19,7 @@ import org.mixvote.election.state.time.BoardClock;
 /**
  * The requests for leases and the leases granted.
  *
- * @param order all trustees; an expiry or a waiver moves one to the back, so first turns come first
+ * @param order all trustees; an expiry, a waiver or a voided lease moves one to the back
  * @param requests each trustee's latest {@code Ready}, with the waiver that its first one had or
  *     implied
  */
@@ -38,9 +42,15 @@ record LeaseQueue(
         : Optional.of(history.getLast().lease());
   }
 
-  /** Returns the attempt that the trustee holds, has completed or can request next. */
+  /** Returns the attempt of the trustee's current or next {@code Ready}. */
   int getAttempt(TrusteeId trustee) {
     return expiryCounts.getOrDefault(trustee, 0) + 1;
+  }
+
+  /** Counts voided leases too, so that a repeated shuffle of one input is a new log entry. */
+  int getLeaseAttempt(TrusteeId trustee) {
+    return getAttempt(trustee)
+        + (int) history.stream().filter(granted -> granted.isVoided() && granted.lease().holder().equals(trustee)).count();
   }
 
   Optional<ReadyMessage> findRequest(TrusteeId trustee) {
@@ -71,7 +81,7 @@ record LeaseQueue(
     ReadyMessage request =
         new ReadyMessage(isNewWaiver || hasWaiver(trustee), ready.attempt(), ready.keepList());
     return new LeaseQueue(
-        isNewWaiver ? moveToBack(trustee) : order,
+        isNewWaiver ? moveToBack(List.of(trustee)) : order,
         ImmutableCollections.putEntry(requests, trustee, request),
         expiryCounts,
         history);
@@ -82,7 +92,7 @@ record LeaseQueue(
         new Lease(
             history.size(),
             holder,
-            getAttempt(holder),
+            getLeaseAttempt(holder),
             inputHash,
             getGeneration(holder, inputHash),
             clock.timeMs(),
@@ -93,7 +103,7 @@ record LeaseQueue(
         requests,
         expiryCounts,
         ImmutableCollections.appendElement(
-            history, new LeaseRecord(lease, OptionalLong.empty(), false)));
+            history, new LeaseRecord(lease, OptionalLong.empty(), false, false)));
   }
 
   LeaseQueue withCompletion(long timeMs) {
@@ -103,19 +113,32 @@ record LeaseQueue(
   LeaseQueue withExpiry(long timeMs) {
     TrusteeId holder = history.getLast().lease().holder();
     return new LeaseQueue(
-        moveToBack(holder),
+        moveToBack(List.of(holder)),
         requests,
         ImmutableCollections.putEntry(expiryCounts, holder, getAttempt(holder)),
         endLease(timeMs, true));
   }
 
-  private List<TrusteeId> moveToBack(TrusteeId trustee) {
-    return ImmutableCollections.appendElement(
-        order.stream().filter(other -> !other.equals(trustee)).toList(), trustee);
+  /** Voids each lease after that of {@code rejected}, unless it has expired. */
+  LeaseQueue withRejection(Logged<ShuffleMessage> rejected, long timeMs) {
+    List<LeaseRecord> records = new ArrayList<>(history);
+    List<TrusteeId> holders = new ArrayList<>();
+    for (int number = records.size() - 1; !records.get(number).lease().isCompletedBy(rejected); number--) {
+      LeaseRecord granted = records.get(number);
+      if (!granted.hasExpired()) {
+        records.set(number, granted.toVoided(timeMs));
+        holders.addFirst(granted.lease().holder());
+      }
+    }
+    return new LeaseQueue(moveToBack(holders), requests, expiryCounts, List.copyOf(records));
+  }
+
+  private List<TrusteeId> moveToBack(List<TrusteeId> trustees) {
+    return Stream.concat(order.stream().filter(other -> !trustees.contains(other)), trustees.stream()).toList();
   }
 
   private List<LeaseRecord> endLease(long timeMs, boolean hasExpired) {
     return ImmutableCollections.replaceLast(
-        history, new LeaseRecord(history.getLast().lease(), OptionalLong.of(timeMs), hasExpired));
+        history, new LeaseRecord(history.getLast().lease(), OptionalLong.of(timeMs), hasExpired, false));
   }
 }

@@ -1,5 +1,7 @@
 package org.mixvote.election.state.cascade;
 
+import java.util.EnumMap;
+import java.util.Map;
 import static org.mixvote.election.state.rejection.RejectedEntryException.rejectIf;
 import static org.mixvote.election.state.rejection.RejectionCode.DUPLICATE;
 import static org.mixvote.election.state.rejection.RejectionCode.INVALID_CONTENT;
@@ -38,6 +40,10 @@ public record Review<M>(
     return status == ReviewStatus.ACCEPTED;
   }
 
+  public boolean isPending() {
+    return status == ReviewStatus.PENDING;
+  }
+
   /** Tells whether the review is undecided and lacks the verdict of {@code replica}. */
   public boolean awaitsVerdict(TrusteeId replica) {
     return status == ReviewStatus.PENDING
@@ -53,6 +59,11 @@ public record Review<M>(
   /** Adds {@code verdict} to {@code target}, the review that it names, if that exists. */
   public static <M> Review<M> addVerdict(
       Optional<Review<M>> target, Logged<VerdictMessage> verdict, Manifest manifest) {
+    return recordVerdict(target, verdict).applyVerdicts(manifest);
+  }
+
+  /** Like {@link #addVerdict}, but leaves the review pending. */
+  static <M> Review<M> recordVerdict(Optional<Review<M>> target, Logged<VerdictMessage> verdict) {
     VerdictMessage message = verdict.message();
     String name = "the " + message.subject() + " of " + message.trustee();
     rejectIf(
@@ -73,13 +84,18 @@ public record Review<M>(
 
     List<Logged<VerdictMessage>> verdicts =
         ImmutableCollections.appendElement(review.verdicts, verdict);
-    long equalCount =
-        verdicts.stream()
-            .filter(other -> other.message().isAcceptance() == message.isAcceptance())
-            .count();
-    ReviewStatus decision = message.isAcceptance() ? ReviewStatus.ACCEPTED : ReviewStatus.REJECTED;
-    boolean isDecided = equalCount >= manifest.getLogIdentity().getWeakQuorumSize();
-    return new Review<>(
-        review.subject, review.entry, verdicts, isDecided ? decision : ReviewStatus.PENDING);
+    return new Review<>(review.subject, review.entry, verdicts, ReviewStatus.PENDING);
+  }
+
+  /** Returns this review with the decision of its first f + 1 equal verdicts, if it has them. */
+  Review<M> applyVerdicts(Manifest manifest) {
+    Map<ReviewStatus, Integer> counts = new EnumMap<>(ReviewStatus.class);
+    for (Logged<VerdictMessage> verdict : verdicts) {
+      ReviewStatus decision = verdict.message().isAcceptance() ? ReviewStatus.ACCEPTED : ReviewStatus.REJECTED;
+      if (counts.merge(decision, 1, Integer::sum) == manifest.getLogIdentity().getWeakQuorumSize()) {
+        return new Review<>(subject, entry, verdicts, decision);
+      }
+    }
+    return this;
   }
 }

@@ -90,12 +90,14 @@ public final class SimulatedTrustees {
         .ifPresent(
             lease -> {
               postShuffle(lease, snapshot.turnout().voterCount());
-              postOverdue(lease, snapshot.clock().uptimeMs());
+              if (snapshot.cascade().flatMap(Cascade::getPendingShuffle).isEmpty()) {
+postOverdue(lease, snapshot.clock().uptimeMs());
+}
             });
     snapshot
         .cascade()
-        .flatMap(Cascade::getPendingShuffle)
-        .ifPresent(review -> postVerdicts(review, !isCheating(review.getAuthor())));
+        .map(Cascade::getShuffles).orElse(List.of())
+        .forEach(review -> postVerdicts(review, !isCheating(review.getAuthor())));
   }
 
   private void postShuffle(Lease lease, int ballotCount) {

@@ -1,0 +1,104 @@
+package org.mixvote.election.state.cascade;
+
+import static org.mixvote.election.state.rejection.RejectedEntryException.rejectIf;
+import static org.mixvote.election.state.rejection.RejectionCode.INVALID_CONTENT;
+import static org.mixvote.election.state.rejection.RejectionCode.OBSOLETE;
+import static org.mixvote.election.state.rejection.RejectionCode.PREMATURE;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.stream.Stream;
+import org.mixvote.common.Hash;
+import org.mixvote.election.entry.Logged;
+import org.mixvote.election.entry.ShuffleMessage;
+import org.mixvote.election.entry.VerdictMessage;
+import org.mixvote.election.entry.VerdictSubject;
+import org.mixvote.election.manifest.Manifest;
+import org.mixvote.election.participant.TrusteeId;
+import org.mixvote.election.state.collection.ImmutableCollections;
+
+/**
+ * The logged shuffles and their verdicts. Both lists are in log order.
+ *
+ * @param reviews at most one for each trustee; the undecided ones are last
+ * @param voidedShuffles those that were undecided when an earlier one was rejected
+ */
+record ShuffleChain(List<Review<ShuffleMessage>> reviews, List<Logged<ShuffleMessage>> voidedShuffles) {
+  static final ShuffleChain EMPTY = new ShuffleChain(List.of(), List.of());
+
+  Optional<Review<ShuffleMessage>> findShuffle(TrusteeId trustee) {
+    return reviews.stream().filter(review -> review.getAuthor().equals(trustee)).findFirst();
+  }
+
+  Stream<Review<ShuffleMessage>> streamPendingShuffles() {
+    return reviews.stream().filter(Review::isPending);
+  }
+
+  Stream<Review<ShuffleMessage>> streamUnrejectedShuffles() {
+    return reviews.stream().filter(review -> review.status() != ReviewStatus.REJECTED);
+  }
+
+  /** Returns the last output that is neither rejected nor voided. */
+  Optional<Hash> findLastOutputHash() {
+    return streamUnrejectedShuffles().reduce((_, later) -> later).map(review -> review.getMessage().getOutputHash());
+  }
+
+  /** Tells whether the shuffle of {@code trustee} follows an undecided one. */
+  boolean isVoidable(TrusteeId trustee) {
+    return streamPendingShuffles().skip(1).anyMatch(review -> review.getAuthor().equals(trustee));
+  }
+
+  ShuffleChain withShuffle(Logged<ShuffleMessage> shuffle) {
+    for (Logged<ShuffleMessage> voided : voidedShuffles) {
+      rejectIf(
+          voided.author().equals(shuffle.author()) && isEquivocation(voided.message(), shuffle.message()),
+          INVALID_CONTENT,
+          () -> "the shuffle differs from that of the same input at log index " + voided.logIndex());
+    }
+    return new ShuffleChain(
+        ImmutableCollections.appendElement(reviews, Review.createPending(VerdictSubject.SHUFFLE, shuffle)), voidedShuffles);
+  }
+
+  ShuffleChain withVerdict(Logged<VerdictMessage> verdict, Manifest manifest) {
+    TrusteeId author = verdict.message().trustee();
+    Hash entryHash = verdict.message().entryHash();
+    rejectIf(
+        voidedShuffles.stream().anyMatch(voided -> voided.entryHash().equals(entryHash)),
+        OBSOLETE,
+        () -> "shuffle " + entryHash + " is voided");
+    Optional<Review<ShuffleMessage>> target = findShuffle(author);
+    rejectIf(
+        isVoidable(author) && !target.orElseThrow().entry().entryHash().equals(entryHash),
+        PREMATURE,
+        () -> "shuffle " + entryHash + " of " + author + " is not logged");
+    Review<ShuffleMessage> judged = Review.recordVerdict(target, verdict);
+    return new ShuffleChain(
+        reviews.stream().map(review -> review.getAuthor().equals(author) ? judged : review).toList(), voidedShuffles)
+        .decideInOrder(manifest);
+  }
+
+  private static boolean isEquivocation(ShuffleMessage first, ShuffleMessage second) {
+    return first.inputHash().equals(second.inputHash())
+        && !(first.getOutputHash().equals(second.getOutputHash())
+            && first.reply().reference().equals(second.reply().reference())
+            && first.proof().equals(second.proof()));
+  }
+
+  private ShuffleChain decideInOrder(Manifest manifest) {
+    List<Review<ShuffleMessage>> remaining = new ArrayList<>();
+    List<Logged<ShuffleMessage>> voided = new ArrayList<>(voidedShuffles);
+    ReviewStatus inputStatus = ReviewStatus.ACCEPTED;
+    for (Review<ShuffleMessage> review : reviews) {
+      if (inputStatus == ReviewStatus.REJECTED) {
+        voided.add(review.entry());
+      } else if (inputStatus == ReviewStatus.ACCEPTED && review.isPending()) {
+        remaining.add(review.applyVerdicts(manifest));
+        inputStatus = remaining.getLast().status();
+      } else {
+        remaining.add(review);
+      }
+    }
+    return new ShuffleChain(List.copyOf(remaining), List.copyOf(voided));
+  }
+}
