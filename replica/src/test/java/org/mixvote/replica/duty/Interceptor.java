@@ -50,6 +50,7 @@ final class Interceptor {
   volatile Optional<BlobRelay> relay = Optional.empty();
   volatile UnaryOperator<BlobReader> readerDecorator = UnaryOperator.identity();
   volatile BooleanSupplier isTransferFailing = () -> false;
+  volatile CompletableFuture<?> uploadRelease = CompletableFuture.allOf();
   volatile CompletableFuture<?> shardRelease = CompletableFuture.allOf();
   volatile UnaryOperator<TrusteeMessage> messageFault = UnaryOperator.identity();
   volatile UnaryOperator<CiphertextList> inputFault = UnaryOperator.identity();
@@ -87,10 +88,11 @@ final class Interceptor {
 
     @Override
     public CompletableFuture<StoredBlob> uploadBlob(Blob blob) {
+      CompletableFuture<?> release = uploadRelease;
       uploads.add(blob.getReference());
       return isTransferFailing.getAsBoolean()
           ? CompletableFuture.failedFuture(new IOException("injected upload failure"))
-          : board.uploadBlob(blob);
+          : release.thenCompose(_ -> board.uploadBlob(blob));
     }
 
     @Override

@@ -1,5 +1,6 @@
 package org.mixvote.replica.duty;
 
+import java.util.concurrent.CompletableFuture;
 import org.mixvote.election.verification.Misconduct;
 import org.mixvote.election.verification.TranscriptReport;
 import org.mixvote.election.state.cascade.CascadeStatus;
@@ -164,6 +165,31 @@ class ShuffleDutyTest extends TrusteeFixture {
     assertThat(report.acceptedShuffles()).hasSize(5).contains(MIXER);
     assertThat(report.misconduct()).extracting(Misconduct::trustee).containsOnly(MIXERS.get(1));
     assertThat(interceptor.shuffleGenerations).endsWith(1);
+  }
+
+  @Test
+  void uploadOfAVoidedLeaseDoesNotDelayTheHoldersNextLease() throws Exception {
+    Interceptor cheater = getInterceptor(MIXERS.get(1));
+    cheater.inputFault = list -> new CiphertextList(list.first(), list.first());
+    MIXERS.forEach(mixer -> getInterceptor(mixer).isWithheld = ReadyMessage.class::isInstance);
+    cheater.isWithheld = _ -> false;
+    startTrusteesExcept();
+    awaitPrecomputation();
+    REPLICAS.forEach(replica -> getInterceptor(replica).isWithheld = _ -> true);
+    runVoting();
+    waitUntil(() -> getCascade().getPendingShuffle().isPresent());
+    waitUntil(() -> !interceptor.getMessages(ReadyMessage.class).isEmpty());
+    int uploadCount = interceptor.uploads.size();
+    interceptor.uploadRelease = new CompletableFuture<>();
+    interceptor.isWithheld = _ -> false;
+    waitUntil(() -> interceptor.uploads.size() > uploadCount);
+
+    interceptor.uploadRelease = CompletableFuture.allOf();
+    REPLICAS.forEach(replica -> getInterceptor(replica).isWithheld = _ -> false);
+
+    ShuffleMessage sent = awaitShuffleMessage(interceptor, 1);
+    assertThat(sent.attempt()).isEqualTo(2);
+    assertThat(sent.inputHash()).isEqualTo(getCascade().getInput().getHash());
   }
 
   /** Only the commitment, its proof and the keep list may precede the lease. */

@@ -1,5 +1,10 @@
 package org.mixvote.trustee.duty;
 
+import java.util.concurrent.TimeoutException;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.Future;
+import java.util.concurrent.CancellationException;
 import java.io.IOException;
 import java.util.Optional;
 import java.util.function.Supplier;
@@ -28,10 +33,29 @@ public record DutyContext(
     CascadePipeline pipeline,
     TrusteeDirectory directory,
     CheckpointGuard guard) {
+  private static final long LEASE_RECHECK_INTERVAL_MS = 50;
 
   /** Returns the newest certified state, for a duty that has been computing for a while. */
   public ElectionSnapshot getNewestSnapshot() {
     return views.findNewestView().orElseThrow().snapshot();
+  }
+
+  /** Throws {@link CancellationException} once {@code lease} has ended. */
+  void requireLiveLease(Lease lease) {
+    if (!getNewestSnapshot().cascade().flatMap(Cascade::getLease).equals(Optional.of(lease))) {
+      throw new CancellationException("lease " + lease.number() + " has ended");
+    }
+  }
+
+  /** Returns the value of {@code result}, or throws like {@link #requireLiveLease}. */
+  <T> T awaitUnderLease(Future<T> result, Lease lease) throws InterruptedException, ExecutionException {
+    while (true) {
+      try {
+        return result.get(LEASE_RECHECK_INTERVAL_MS, TimeUnit.MILLISECONDS);
+      } catch (TimeoutException _) {
+        requireLiveLease(lease);
+      }
+    }
   }
 
   boolean isNextHolder(Cascade cascade) {

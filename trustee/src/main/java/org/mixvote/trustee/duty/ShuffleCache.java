@@ -30,7 +30,6 @@ public final class ShuffleCache {
       Supplier<Hash> seed,
       Future<ProvenShuffle> proof) {}
 
-  private static final long LEASE_RECHECK_INTERVAL_MS = 50;
 
   private final DutyContext context;
   private final FactorCache factorCache;
@@ -69,21 +68,16 @@ public final class ShuffleCache {
   private CiphertextList awaitInput(Lease lease) {
     FutureTask<CiphertextList> input = new FutureTask<>(() -> context.pipeline().getList(context.getNewestSnapshot(), lease.inputHash()));
     Thread.ofPlatform().name("trustee-shuffle-input").daemon().start(input);
-    while (context.getNewestSnapshot().cascade().flatMap(Cascade::getLease).equals(Optional.of(lease))) {
-      try {
-        return input.get(LEASE_RECHECK_INTERVAL_MS, TimeUnit.MILLISECONDS);
-      } catch (TimeoutException _) {
-        // The loop's condition rechecks the lease.
-      } catch (InterruptedException _) {
-        input.cancel(true);
-        Thread.currentThread().interrupt();
-        break;
-      } catch (ExecutionException exception) {
-        throw exception.getCause() instanceof RuntimeException cause ? cause
-            : new IllegalStateException("reading list " + lease.inputHash() + " failed", exception);
-      }
+    try {
+      return context.awaitUnderLease(input, lease);
+    } catch (InterruptedException _) {
+      input.cancel(true);
+      Thread.currentThread().interrupt();
+      throw new CancellationException("the trustee has stopped");
+    } catch (ExecutionException exception) {
+      throw exception.getCause() instanceof RuntimeException cause ? cause
+          : new IllegalStateException("reading list " + lease.inputHash() + " failed", exception);
     }
-    throw new CancellationException("lease " + lease.number() + " has ended");
   }
 
   private ComputedShuffle computeShuffle(

@@ -1,5 +1,7 @@
 package org.mixvote.trustee.duty;
 
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
 import org.slf4j.LoggerFactory;
 import org.slf4j.Logger;
 import org.mixvote.election.state.cascade.LeaseRecord;
@@ -114,18 +116,22 @@ public final class ShuffleDuty implements Duty {
     timer.endPhase("bind");
     ComputedShuffle shuffle = shuffleCache.computeLeasedShuffle(lease);
     timer.endPhase("compute_output");
+    // A voided holder can get the next lease at once, which must not carry this lease's blobs.
+    Runnable leaseCheck = () -> context.requireLiveLease(lease);
+    leaseCheck.run();
     try (Upload output = new Upload(context, shuffle.output())) {
       context.publisher().announceSeed(shuffle.seed().get());
       timer.endPhase("hash");
-      ProvenShuffle proven = awaitProof(shuffle);
+      ProvenShuffle proven = awaitProof(shuffle, lease);
       timer.endPhase("prove");
+      leaseCheck.run();
       try (Upload reply = new Upload(context, proven.reply())) {
         ShuffleMessage message =
             new ShuffleMessage(
                 lease.attempt(),
                 lease.inputHash(),
-                output.awaitStorage(),
-                reply.awaitStorage(),
+                output.awaitStorage(leaseCheck),
+                reply.awaitStorage(leaseCheck),
                 proven.proof());
         timer.endStep("upload");
         return message;
@@ -133,9 +139,9 @@ public final class ShuffleDuty implements Duty {
     }
   }
 
-  private ProvenShuffle awaitProof(ComputedShuffle shuffle) throws InterruptedException {
+  private ProvenShuffle awaitProof(ComputedShuffle shuffle, Lease lease) throws InterruptedException {
     try {
-      return shuffle.proof().get();
+ return context.awaitUnderLease(shuffle.proof(), lease);
     } catch (ExecutionException exception) {
       shuffleCache.discardShuffle();
       throw new IllegalStateException(

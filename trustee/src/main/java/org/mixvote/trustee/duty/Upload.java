@@ -13,7 +13,7 @@ import org.mixvote.tlog.blob.StoredBlob;
 
 /** A blob in transit to the replicas. Closing abandons it unless a quorum has stored it. */
 final class Upload implements AutoCloseable {
-  private static final long RECHECK_INTERVAL_MS = 500;
+  private static final long RECHECK_INTERVAL_MS = 100;
 
   private final DutyContext context;
   private final BlobReference reference;
@@ -31,6 +31,11 @@ final class Upload implements AutoCloseable {
 
   /** Waits for a quorum of acknowledgements, for as long as the state allows this upload. */
   StoredBlob awaitStorage() throws IOException, InterruptedException {
+    return awaitStorage(() -> {});
+  }
+
+  /** Like {@link #awaitStorage()}, but also ends when {@code cancellationCheck} throws. */
+  StoredBlob awaitStorage(Runnable cancellationCheck) throws IOException, InterruptedException {
     while (true) {
       try {
         return outcome.get(RECHECK_INTERVAL_MS, TimeUnit.MILLISECONDS);
@@ -38,6 +43,7 @@ final class Upload implements AutoCloseable {
         throw new IOException(
             "upload of blob " + reference.id() + " failed: " + exception.getCause(), exception);
       } catch (TimeoutException exception) {
+        cancellationCheck.run();
         if (context.getNewestSnapshot().getAllowedUploads(context.self()).stream()
             .noneMatch(shape -> shape.matches(reference))) {
           throw new IOException("the board no longer expects blob " + reference.id(), exception);
