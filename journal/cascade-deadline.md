@@ -65,4 +65,8 @@ times (honest steps of 8.8 s): 100 random coalitions of 13 mixers and 2 replicas
 | The cut-off in a rehearsal | 1 ms a voter: a rehearsal of 4,000,000 votes for 5 minutes, so it would end at the opening | None |
 | Doubling below a floor | Three times, as in version 1: the longest turn would shrink from 864 s to 152 s | Five times, to 608 s |
 
+**Wrong guess.** That an upload stops with its lease. It checked only that its shape was still expected, which holds when a voided holder gets
+the next lease at once. The obsolete proof and upload then consumed that turn.
+
 **Not built.** The upload probe: a mixer gets a waiver only by a late `Ready`, although the log accepts an explicit one.
+The model's 8.8 s also assumes that the relay delivers each holder's input on time.

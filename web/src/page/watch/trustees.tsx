@@ -44,7 +44,8 @@ export function CascadeCard({ election, status }: { election: Election; status: 
         (step) =>
           step.node.role === "mixer" &&
           step.node.index === node.index &&
-          step.outcome !== "expired" && step.outcome !== "voided",
+          step.outcome !== "expired" &&
+          step.outcome !== "voided",
       ),
   );
   const acceptedCount = status.trustees.filter(

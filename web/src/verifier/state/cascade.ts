@@ -109,10 +109,19 @@ export class Cascade {
     requireCurrentValue("attempt", entry.attempt, this.getLeaseAttempt(author));
     requireCheck(this.lease?.holder === author, "premature", `${author.name} holds no lease`);
     const leasedHash = this.undecidedShuffles.at(-1)?.entry.output.id ?? this.currentListHash;
-    requireCheck(inputHash === leasedHash, "invalid_content", `the input hash is ${inputHash}, expected ${leasedHash}`);
-    const earlier = this.voidedShuffles.find((voided) => voided.author === author && voided.inputHash === inputHash) ?? entry;
     requireCheck(
-      earlier.output.id === entry.output.id && earlier.reply.id === entry.reply.id && equalBytes(earlier.proof, entry.proof),
+      inputHash === leasedHash,
+      "invalid_content",
+      `the input hash is ${inputHash}, expected ${leasedHash}`,
+    );
+    const earlier =
+      this.voidedShuffles.find(
+        (voided) => voided.author === author && voided.inputHash === inputHash,
+      ) ?? entry;
+    requireCheck(
+      earlier.output.id === entry.output.id &&
+        earlier.reply.id === entry.reply.id &&
+        equalBytes(earlier.proof, entry.proof),
       "invalid_content",
       `the shuffle differs from that of the same input at log index ${earlier.logIndex}`,
     );
@@ -127,7 +136,11 @@ export class Cascade {
   applyVerdict(verdict: TrusteeEntry<"verdict">): void {
     requireReplica(verdict);
     const { subject, subjectAuthor, subjectHash } = verdict;
-    requireCheck(this.voidedShuffles.every(({ entryHash }) => entryHash !== subjectHash), "obsolete", `shuffle ${subjectHash} is voided`);
+    requireCheck(
+      this.voidedShuffles.every(({ entryHash }) => entryHash !== subjectHash),
+      "obsolete",
+      `shuffle ${subjectHash} is voided`,
+    );
     const review = this[`${subject}s`].get(subjectAuthor);
     requireCheck(review, "premature", `${subjectAuthor.name} has no ${subject}`);
     const { entry } = review;
@@ -145,7 +158,11 @@ export class Cascade {
     const { author, leaseNumber } = entry;
     requireReplica(entry);
     requireCheck(!this.turns.isVersion1, "unauthorized", "version 1 has no Overdue entries");
-    requireCheck(leaseNumber < this.holders.length, "premature", `lease ${leaseNumber} is not granted`);
+    requireCheck(
+      leaseNumber < this.holders.length,
+      "premature",
+      `lease ${leaseNumber} is not granted`,
+    );
     requireCheck(
       this.lease && leaseNumber === this.holders.length - 1,
       "obsolete",
@@ -173,7 +190,11 @@ export class Cascade {
     const { mixer, replica } = this.election.committees;
     const remainingMixers = mixer.members.filter((member) => !this.isInChain(member));
     const dispensableCount = remainingMixers.filter((member) => this.isDispensable(member)).length;
-    const isComplete = remainingMixers.length === 0 || (this.hasFloor(mixer) && this.hasFloor(replica) && dispensableCount === remainingMixers.length);
+    const isComplete =
+      remainingMixers.length === 0 ||
+      (this.hasFloor(mixer) &&
+        this.hasFloor(replica) &&
+        dispensableCount === remainingMixers.length);
     this.isSealed = isComplete && this.undecidedShuffles.length === 0;
     if (isComplete) return;
     const requiredCount = this.turns.isVersion1 ? 1 : remainingMixers.length;
@@ -247,10 +268,7 @@ export class Cascade {
   }
 
   private hasFloor({ members, shuffleFloor }: Committee): boolean {
-    return (
-      members.filter((member) => this.isInChain(member)).length >=
-      shuffleFloor
-    );
+    return members.filter((member) => this.isInChain(member)).length >= shuffleFloor;
   }
 
   private getStatus(trustee: Trustee) {

@@ -8,7 +8,10 @@ import { mapConcurrently } from "../threads/pipeline";
 import { createMisconduct, type TranscriptContext } from "./context";
 
 /** Returns a logged output, or else the cascade's input. */
-export async function readList({ source, state }: TranscriptContext, listHash: string): Promise<Uint8Array> {
+export async function readList(
+  { source, state }: TranscriptContext,
+  listHash: string,
+): Promise<Uint8Array> {
   const { shuffles, voidedShuffles } = state.cascade;
   const entries = [...[...shuffles.values()].map(({ entry }) => entry), ...voidedShuffles];
   const blob = entries.find(({ output }) => output.id === listHash)?.output;
@@ -72,7 +75,10 @@ function compareVerdicts(
 }
 
 /** An input that does not decode is not the fault of the entry's author. */
-async function checkVoidedShuffle(context: TranscriptContext, entry: TrusteeEntry<"shuffle">): Promise<void> {
+async function checkVoidedShuffle(
+  context: TranscriptContext,
+  entry: TrusteeEntry<"shuffle">,
+): Promise<void> {
   const failure = await checkProof(context, entry);
   if (!failure) return;
   const inputList = await readList(context, entry.inputHash);

@@ -73,8 +73,8 @@ public record ElectionStatus(
   /**
    * One lease.
    *
-   * @param outcome {@code leased}, {@code expired}, {@code voided}, {@code pending}, {@code accepted} or {@code
-   *     rejected}
+   * @param outcome {@code leased}, {@code expired}, {@code voided}, {@code pending}, {@code
+   *     accepted} or {@code rejected}
    * @param evidence for a rejected shuffle, its log index and the checks that it failed
    */
   public record CascadeStep(

@@ -1,16 +1,5 @@
 package org.mixvote.client.audit;
 
-import org.mixvote.election.verification.ProvingTrustees;
-import org.mixvote.election.verification.BlobRecords;
-import org.mixvote.tlog.blob.StoredBlob;
-import org.mixvote.tlog.blob.MemoryBlob;
-import org.mixvote.tlog.blob.Blob;
-import org.mixvote.election.state.cascade.Review;
-import org.mixvote.math.Point;
-import org.mixvote.election.entry.VerdictSubject;
-import org.mixvote.election.entry.Logged;
-import org.mixvote.election.entry.ShuffleMessage;
-import java.util.stream.IntStream;
 import static org.mixvote.election.participant.TrusteeId.ofMixer;
 import static org.mixvote.election.participant.TrusteeId.ofReplica;
 
@@ -18,13 +7,24 @@ import java.util.List;
 import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.function.UnaryOperator;
+import java.util.stream.IntStream;
+import org.mixvote.election.entry.Logged;
 import org.mixvote.election.entry.OverdueMessage;
 import org.mixvote.election.entry.ReadyMessage;
+import org.mixvote.election.entry.ShuffleMessage;
+import org.mixvote.election.entry.VerdictSubject;
 import org.mixvote.election.manifest.CascadeSettings;
 import org.mixvote.election.manifest.ManifestBuilder;
 import org.mixvote.election.manifest.Timeouts;
 import org.mixvote.election.participant.TrusteeId;
+import org.mixvote.election.state.cascade.Review;
 import org.mixvote.election.testing.TestElection;
+import org.mixvote.election.verification.BlobRecords;
+import org.mixvote.election.verification.ProvingTrustees;
+import org.mixvote.math.Point;
+import org.mixvote.tlog.blob.Blob;
+import org.mixvote.tlog.blob.MemoryBlob;
+import org.mixvote.tlog.blob.StoredBlob;
 
 /** Samples for waivers, the grace, the deadline, the commitment cut-off and voided steps. */
 final class TurnSamples {
@@ -41,11 +41,18 @@ final class TurnSamples {
 
   static List<Sample> listInvalidSamples() {
     return List.of(
-        Sample.ofStart("verdict-on-voided-shuffle", run -> {
- runVoidedSteps(run);
- Logged<ShuffleMessage> voided = run.driver.getCascade().getVoidedShuffles().getFirst();
- run.insertMessage(ofReplica(3), Review.createPending(VerdictSubject.SHUFFLE, voided).createVerdict(Optional.empty()));
-}, "entry.obsolete"),
+        Sample.ofStart(
+            "verdict-on-voided-shuffle",
+            run -> {
+              runVoidedSteps(run);
+              Logged<ShuffleMessage> voided =
+                  run.driver.getCascade().getVoidedShuffles().getFirst();
+              run.insertMessage(
+                  ofReplica(3),
+                  Review.createPending(VerdictSubject.SHUFFLE, voided)
+                      .createVerdict(Optional.empty()));
+            },
+            "entry.obsolete"),
         startAtFloor(
                 "commitment-after-cut-off",
                 run -> run.insertMessage(LAST_MIXER, run.trustees.createCommitment(LAST_MIXER)),
@@ -117,10 +124,17 @@ final class TurnSamples {
     byte[] points = new byte[valid.output().reference().recordCount() * Point.BYTE_COUNT];
     points[0] = 7;
     Blob blob = MemoryBlob.of(Point.BYTE_COUNT, points);
-    StoredBlob malformed = run.trustees.storeRecords(BlobRecords.open(_ -> blob, blob.getReference()));
-    run.driver.postMessage(ofMixer(0), new ShuffleMessage(1, valid.inputHash(), malformed, valid.reply(), valid.proof()));
-    run.driver.postMessage(ofMixer(1), new ShuffleMessage(1, malformed.reference().id(), valid.output(), valid.reply(), valid.proof()));
-    run.driver.postMessage(ofMixer(2), run.trustees.createShuffle(ProvingTrustees::dropFirstBallot));
+    StoredBlob malformed =
+        run.trustees.storeRecords(BlobRecords.open(_ -> blob, blob.getReference()));
+    run.driver.postMessage(
+        ofMixer(0),
+        new ShuffleMessage(1, valid.inputHash(), malformed, valid.reply(), valid.proof()));
+    run.driver.postMessage(
+        ofMixer(1),
+        new ShuffleMessage(
+            1, malformed.reference().id(), valid.output(), valid.reply(), valid.proof()));
+    run.driver.postMessage(
+        ofMixer(2), run.trustees.createShuffle(ProvingTrustees::dropFirstBallot));
     List<Review<ShuffleMessage>> reviews = run.driver.getCascade().getShuffles();
     run.driver.decideReview(reviews.getLast(), true);
     run.driver.decideReview(reviews.getFirst(), false);

@@ -65,7 +65,11 @@ final class ValidSamples {
         Sample.of("version-1", RuleSamples::runVersion1Rules, "replica 3: dkg.share")
             .withSettings(builder -> builder.setRuleSettings(null)),
         RuleSamples.createEmbargoSample("extended-embargo", _ -> {}),
-        Sample.ofStart("voided-steps", TurnSamples::runVoidedSteps, "mixer 0: shuffle.encoding", "mixer 2: ccpos.opening"),
+        Sample.ofStart(
+            "voided-steps",
+            TurnSamples::runVoidedSteps,
+            "mixer 0: shuffle.encoding",
+            "mixer 2: ccpos.opening"),
         Sample.ofStart("waived-and-late-turns", TurnSamples::runWaivedAndLateTurns)
             .withSettings(TurnSamples::applyDefaults),
         Sample.of("suspension-timeout", RuleSamples::expireSuspension),

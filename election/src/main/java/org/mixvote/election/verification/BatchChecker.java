@@ -112,8 +112,10 @@ public final class BatchChecker implements CascadeChecker {
   }
 
   @Override
-  public Optional<VerificationException> checkVoidedShuffle(ElectionSnapshot snapshot, Logged<ShuffleMessage> shuffle) {
-    return shuffleDefects.computeIfAbsent(shuffle.entryHash(), _ -> verifier.checkVoidedShuffle(snapshot, shuffle));
+  public Optional<VerificationException> checkVoidedShuffle(
+      ElectionSnapshot snapshot, Logged<ShuffleMessage> shuffle) {
+    return shuffleDefects.computeIfAbsent(
+        shuffle.entryHash(), _ -> verifier.checkVoidedShuffle(snapshot, shuffle));
   }
 
   @Override

@@ -1,11 +1,11 @@
 package org.mixvote.election.verification;
 
-import org.mixvote.election.entry.ShuffleMessage;
-import org.mixvote.election.entry.Logged;
 import java.util.Optional;
 import org.mixvote.common.Hash;
 import org.mixvote.common.VerificationException;
 import org.mixvote.crypto.elgamal.CiphertextList;
+import org.mixvote.election.entry.Logged;
+import org.mixvote.election.entry.ShuffleMessage;
 import org.mixvote.election.participant.TrusteeId;
 import org.mixvote.election.state.ElectionSnapshot;
 
@@ -23,7 +23,8 @@ public interface CascadeChecker {
   Optional<VerificationException> checkShuffle(ElectionSnapshot snapshot, TrusteeId author);
 
   /** Checks a voided shuffle's proof. An input that does not decode is not its author's defect. */
-  Optional<VerificationException> checkVoidedShuffle(ElectionSnapshot snapshot, Logged<ShuffleMessage> shuffle);
+  Optional<VerificationException> checkVoidedShuffle(
+      ElectionSnapshot snapshot, Logged<ShuffleMessage> shuffle);
 
   /** Returns the cascade's input or a logged output, decoded but not necessarily verified. */
   CiphertextList getList(ElectionSnapshot snapshot, Hash listHash);

@@ -1,10 +1,9 @@
 package org.mixvote.election.verification;
 
-import org.mixvote.common.MalformedDataException;
-import java.util.stream.Stream;
-import org.mixvote.election.entry.Logged;
 import java.util.Optional;
+import java.util.stream.Stream;
 import org.mixvote.common.Hash;
+import org.mixvote.common.MalformedDataException;
 import org.mixvote.common.VerificationException;
 import org.mixvote.crypto.elgamal.CiphertextList;
 import org.mixvote.crypto.records.PointCache;
@@ -20,6 +19,7 @@ import org.mixvote.crypto.shuffle.ShuffleTranscript;
 import org.mixvote.crypto.shuffle.ShuffleVerifier;
 import org.mixvote.crypto.verificatum.ProtocolParameters;
 import org.mixvote.election.entry.CommitmentMessage;
+import org.mixvote.election.entry.Logged;
 import org.mixvote.election.entry.ShuffleMessage;
 import org.mixvote.election.manifest.Manifest;
 import org.mixvote.election.participant.TrusteeId;
@@ -88,11 +88,13 @@ public final class CascadeVerifier implements CascadeChecker {
   /** Section "Shuffle": {@code shuffle.encoding} and {@code ccpos.*}, given a valid commitment. */
   public Optional<VerificationException> checkShuffleProof(
       ElectionSnapshot snapshot, TrusteeId author) {
-    return checkShuffleProof(snapshot, snapshot.cascade().orElseThrow().findShuffle(author).orElseThrow().entry());
+    return checkShuffleProof(
+        snapshot, snapshot.cascade().orElseThrow().findShuffle(author).orElseThrow().entry());
   }
 
   /** Checks the proof of {@code shuffle}, which may be voided. A malformed input throws. */
-  public Optional<VerificationException> checkShuffleProof(ElectionSnapshot snapshot, Logged<ShuffleMessage> shuffle) {
+  public Optional<VerificationException> checkShuffleProof(
+      ElectionSnapshot snapshot, Logged<ShuffleMessage> shuffle) {
     TrusteeId author = shuffle.author();
     ShuffleMessage message = shuffle.message();
     // A malformed input is not a defect of this author, so it is decoded outside the check.
@@ -109,7 +111,8 @@ public final class CascadeVerifier implements CascadeChecker {
   }
 
   @Override
-  public Optional<VerificationException> checkVoidedShuffle(ElectionSnapshot snapshot, Logged<ShuffleMessage> shuffle) {
+  public Optional<VerificationException> checkVoidedShuffle(
+      ElectionSnapshot snapshot, Logged<ShuffleMessage> shuffle) {
     try {
       return checkShuffleProof(snapshot, shuffle);
     } catch (MalformedDataException _) {
@@ -123,8 +126,9 @@ public final class CascadeVerifier implements CascadeChecker {
     if (listHash.equals(cascade.getInput().getHash())) {
       return CiphertextList.decode(cascade.getInput());
     }
-    return Stream.concat(cascade.getShuffles().stream().map(Review::entry), cascade.getVoidedShuffles().stream())
-.map(Logged::message)
+    return Stream.concat(
+            cascade.getShuffles().stream().map(Review::entry), cascade.getVoidedShuffles().stream())
+        .map(Logged::message)
         .filter(message -> message.getOutputHash().equals(listHash))
         .findFirst()
         .map(message -> CiphertextList.decode(openBlob(message.output())))

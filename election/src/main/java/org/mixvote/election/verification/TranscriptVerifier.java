@@ -1,6 +1,5 @@
 package org.mixvote.election.verification;
 
-import org.mixvote.election.entry.Logged;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -10,6 +9,7 @@ import org.mixvote.common.VerificationException;
 import org.mixvote.crypto.elgamal.CiphertextList;
 import org.mixvote.crypto.records.IndexRange;
 import org.mixvote.crypto.records.RecordSource;
+import org.mixvote.election.entry.Logged;
 import org.mixvote.election.entry.ShuffleMessage;
 import org.mixvote.election.manifest.Manifest;
 import org.mixvote.election.participant.TrusteeId;
@@ -120,8 +120,11 @@ public final class TranscriptVerifier {
       finding.requireAgreement();
       finding.listMisconduct().forEach(misconduct::add);
     }
-    for (Logged<ShuffleMessage> voided : snapshot.cascade().map(Cascade::getVoidedShuffles).orElse(List.of())) {
-      cascadeChecker.checkVoidedShuffle(snapshot, voided).ifPresent(defect -> misconduct.add(Misconduct.of(voided, defect)));
+    for (Logged<ShuffleMessage> voided :
+        snapshot.cascade().map(Cascade::getVoidedShuffles).orElse(List.of())) {
+      cascadeChecker
+          .checkVoidedShuffle(snapshot, voided)
+          .ifPresent(defect -> misconduct.add(Misconduct.of(voided, defect)));
     }
     snapshot.getTally().ifPresent(tally -> misconduct.addAll(verifyResult(snapshot, tally)));
     List<TrusteeId> acceptedShuffles =

@@ -166,7 +166,8 @@ class CascadeCoalitionTest {
                       lease.inputHash(),
                       SHUFFLE.output(),
                       SHUFFLE.reply(),
-                      SHUFFLE.proof())), clock);
+                      SHUFFLE.proof())),
+              clock);
     } else if (elapsedMs >= expiryMs) {
       for (TrusteeId replica : getMembers(Role.REPLICA).subList(0, 5)) {
         cascade = cascade.withOverdue(replica, lease.number(), clock);

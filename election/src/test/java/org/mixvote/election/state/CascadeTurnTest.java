@@ -1,5 +1,6 @@
 package org.mixvote.election.state;
 
+import static org.mixvote.election.state.Scenarios.ELECTION;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.mixvote.election.participant.TrusteeId.ofMixer;
 import static org.mixvote.election.participant.TrusteeId.ofReplica;
@@ -57,6 +58,17 @@ class CascadeTurnTest {
     driver.decideReview(review, true);
     driver.postMessage(ofReplica(4), new OverdueMessage(1));
     completeTurn(ofMixer(1), 13_000);
+  }
+
+  @Test
+  void onlyAnAdmissibleShuffleDefersOverdue() {
+    MIXERS.subList(0, 2).forEach(driver::postReady);
+    ShuffleMessage valid = PLACEHOLDERS.createShuffle(driver.getLease(), BALLOT_COUNT);
+    ShuffleMessage truncated = PLACEHOLDERS.createShuffle(driver.getLease(), BALLOT_COUNT - 1);
+    ElectionState state = driver.getState();
+    assertThat(state.findLeaseOfShuffle(ELECTION.signEntry(ofMixer(0), truncated))).isEmpty();
+    assertThat(state.findLeaseOfShuffle(ELECTION.signEntry(ofMixer(1), valid))).isEmpty();
+    assertThat(state.findLeaseOfShuffle(ELECTION.signEntry(ofMixer(0), valid))).contains(driver.getLease());
   }
 
   @Test

@@ -106,7 +106,8 @@ class RandomCascadeTest {
   }
 
   private static void advanceStep(ElectionDriver driver, Random random) {
-    if (driver.getCascade().getLease().isPresent() && (driver.getCascade().getPendingShuffle().isEmpty() || random.nextBoolean())) {
+    if (driver.getCascade().getLease().isPresent()
+        && (driver.getCascade().getPendingShuffle().isEmpty() || random.nextBoolean())) {
       driver.postShuffle();
     } else {
       driver

@@ -48,9 +48,11 @@ class VoidedStepTest {
     driver.decideReview(reviews.get(1), false);
     driver.decideReview(reviews.get(0), false);
 
-    assertThat(driver.getCascade().getVoidedShuffles()).containsExactly(reviews.get(1).entry(), reviews.get(2).entry());
+    assertThat(driver.getCascade().getVoidedShuffles())
+        .containsExactly(reviews.get(1).entry(), reviews.get(2).entry());
     assertThat(driver.findRejection(ofMixer(3), late)).contains(OBSOLETE);
-    assertThat(driver.findRejection(ofReplica(6), reviews.get(1).createVerdict(Optional.empty()))).contains(OBSOLETE);
+    assertThat(driver.findRejection(ofReplica(6), reviews.get(1).createVerdict(Optional.empty())))
+        .contains(OBSOLETE);
     assertThat(driver.getLease().inputHash()).isEqualTo(driver.getCascade().getInput().getHash());
     for (int index : List.of(4, 1, 2, 3)) {
       assertThat(driver.getLease().holder()).isEqualTo(ofMixer(index));
@@ -67,11 +69,14 @@ class VoidedStepTest {
     List.of(ofMixer(3), ofMixer(2)).forEach(driver::postReady);
     driver.decideReview(reviews.getFirst(), false);
     ShuffleMessage voided = reviews.getLast().getMessage();
-    driver.postMessage(ofMixer(2), PLACEHOLDERS.createShuffle(driver.getLease(), BALLOT_COUNT, voided.inputHash()));
+    driver.postMessage(
+        ofMixer(2),
+        PLACEHOLDERS.createShuffle(driver.getLease(), BALLOT_COUNT, voided.inputHash()));
 
     assertThat(driver.getLease().generation()).isZero();
     assertThat(driver.findRejection(ofMixer(1), voided)).contains(OBSOLETE);
-    ShuffleMessage other = PLACEHOLDERS.createShuffle(driver.getLease(), BALLOT_COUNT, Hash.compute());
+    ShuffleMessage other =
+        PLACEHOLDERS.createShuffle(driver.getLease(), BALLOT_COUNT, Hash.compute());
     assertThat(driver.findRejection(ofMixer(1), other)).contains(INVALID_CONTENT);
     assertThat(driver.postShuffle().getMessage().getOutputHash()).isEqualTo(voided.getOutputHash());
   }
@@ -102,7 +107,9 @@ class VoidedStepTest {
     REPLICAS.forEach(driver::postReady);
     List<Review<ShuffleMessage>> reviews = postShuffles(3);
     assertThat(driver.getCascade().getLease()).isEmpty();
-    reviews.reversed().forEach(review -> driver.decideReview(review, review.getAuthor().index() > 0));
+    reviews
+        .reversed()
+        .forEach(review -> driver.decideReview(review, review.getAuthor().index() > 0));
     postShuffles(2).forEach(review -> driver.decideReview(review, true));
     assertThat(driver.getSnapshot().getSealedListHash()).isEmpty();
     driver.decideReview(driver.postShuffle(), true);

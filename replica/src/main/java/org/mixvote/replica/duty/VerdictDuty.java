@@ -1,6 +1,5 @@
 package org.mixvote.replica.duty;
 
-import org.mixvote.common.Hash;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
@@ -8,6 +7,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
+import org.mixvote.common.Hash;
 import org.mixvote.common.VerificationException;
 import org.mixvote.election.entry.VerdictMessage;
 import org.mixvote.election.entry.VerdictSubject;
@@ -44,16 +44,22 @@ final class VerdictDuty implements Duty {
       batch.add(review);
       // A deferred shuffle gets its finding with a later one, here or in a newer snapshot.
       if (subject == VerdictSubject.COMMITMENT
-          || context.pipeline().verifyOrDeferShuffles(snapshot, review.getAuthor()) == StepStatus.CHECKED) {
+          || context.pipeline().verifyOrDeferShuffles(snapshot, review.getAuthor())
+              == StepStatus.CHECKED) {
         publishVerdicts(snapshot, batch);
         batch.clear();
       }
     }
   }
 
-  private void publishVerdicts(ElectionSnapshot snapshot, List<Review<?>> reviews) throws InterruptedException {
+  private void publishVerdicts(ElectionSnapshot snapshot, List<Review<?>> reviews)
+      throws InterruptedException {
     for (Review<?> review : reviews) {
-      context.publisher().publishMessage(verdictsByEntryHash.computeIfAbsent(review.entry().entryHash(), _ -> computeVerdict(snapshot, review)));
+      context
+          .publisher()
+          .publishMessage(
+              verdictsByEntryHash.computeIfAbsent(
+                  review.entry().entryHash(), _ -> computeVerdict(snapshot, review)));
     }
   }
 

@@ -115,9 +115,7 @@ public final class StatusReporter {
   private static CascadeStep describeStep(Cascade cascade, LeaseRecord leaseRecord) {
     Lease lease = leaseRecord.lease();
     Optional<Review<ShuffleMessage>> shuffle =
-        cascade
-            .findShuffle(lease.holder())
-            .filter(review -> lease.isCompletedBy(review.entry()));
+        cascade.findShuffle(lease.holder()).filter(review -> lease.isCompletedBy(review.entry()));
     String leaseOutcome = leaseRecord.isVoided() ? "voided" : "leased";
     return new CascadeStep(
         Node.of(lease.holder()),

@@ -1,28 +1,28 @@
 package org.mixvote.replica.duty;
 
-import java.util.concurrent.CompletableFuture;
-import org.mixvote.election.verification.Misconduct;
-import org.mixvote.election.verification.TranscriptReport;
-import org.mixvote.election.state.cascade.CascadeStatus;
-import org.mixvote.tlog.blob.MemoryBlob;
-import org.mixvote.math.Point;
-import org.junit.jupiter.params.provider.ValueSource;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.mixvote.election.testing.TestElection;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.nio.file.Path;
 import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.mixvote.common.Directories;
 import org.mixvote.common.Hash;
 import org.mixvote.crypto.elgamal.CiphertextList;
 import org.mixvote.election.entry.ReadyMessage;
 import org.mixvote.election.entry.ShuffleMessage;
 import org.mixvote.election.participant.TrusteeId;
+import org.mixvote.election.state.cascade.CascadeStatus;
 import org.mixvote.election.testing.ElectionDriver;
 import org.mixvote.election.testing.PlaceholderMessages;
+import org.mixvote.election.testing.TestElection;
 import org.mixvote.election.verification.BlobRecords;
+import org.mixvote.election.verification.Misconduct;
+import org.mixvote.election.verification.TranscriptReport;
+import org.mixvote.math.Point;
+import org.mixvote.tlog.blob.MemoryBlob;
 import org.mixvote.tlog.blob.StoredBlob;
 import org.mixvote.trustee.Trustee;
 import org.mixvote.trustee.storage.TrusteeDirectory;
@@ -86,7 +86,9 @@ class ShuffleDutyTest extends TrusteeFixture {
 
   @Test
   void version1ShuffleOfAPendingListIsNeverSentIfThatListIsRejected() throws Exception {
-    election = new TestElection(4, 4, 13, builder -> builder.setTimeouts(MANIFEST.getTimeouts()).setRuleSettings(null));
+    election =
+        new TestElection(
+            4, 4, 13, builder -> builder.setTimeouts(MANIFEST.getTimeouts()).setRuleSettings(null));
     board = new InMemoryBoard(election);
     TrusteeId cheater = MIXERS.get(1);
     getInterceptor(cheater).inputFault = list -> new CiphertextList(list.first(), list.first());
@@ -142,22 +144,24 @@ class ShuffleDutyTest extends TrusteeFixture {
 
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
-  void holderOfAnInvalidInputShufflesAgainWithTheNextGeneration(boolean isDecodable) throws Exception {
+  void holderOfAnInvalidInputShufflesAgainWithTheNextGeneration(boolean isDecodable)
+      throws Exception {
     Interceptor cheater = getInterceptor(MIXERS.get(1));
     byte[] points = new byte[2 * BALLOT_COUNT * Point.BYTE_COUNT];
     points[0] = (byte) (isDecodable ? 0 : 7);
     StoredBlob output = board.storeBlob(MemoryBlob.of(Point.BYTE_COUNT, points));
-    cheater.messageFault = message -> message instanceof ShuffleMessage shuffle
-        ? new ShuffleMessage(1, shuffle.inputHash(), output, shuffle.reply(), shuffle.proof()) : message;
-    MIXERS.forEach(mixer -> getInterceptor(mixer).isWithheld = ReadyMessage.class::isInstance);
-    cheater.isWithheld = _ -> false;
-    startTrusteesExcept();
-    awaitPrecomputation();
-    REPLICAS.forEach(replica -> getInterceptor(replica).isWithheld = _ -> true);
-    runVoting();
-    waitUntil(() -> getCascade().getPendingShuffle().isPresent());
+    cheater.messageFault =
+        message ->
+            message instanceof ShuffleMessage shuffle
+                ? new ShuffleMessage(
+                    1, shuffle.inputHash(), output, shuffle.reply(), shuffle.proof())
+                : message;
+    logUndecidedShuffle(cheater);
     interceptor.isWithheld = _ -> false;
-    waitUntil(() -> getCascade().getStatus(MIXER) == (isDecodable ? CascadeStatus.UNDER_REVIEW : CascadeStatus.LEASED));
+    waitUntil(
+        () ->
+            getCascade().getStatus(MIXER)
+                == (isDecodable ? CascadeStatus.UNDER_REVIEW : CascadeStatus.LEASED));
     awaitNextViews();
 
     MANIFEST.getTrustees().forEach(trustee -> getInterceptor(trustee).isWithheld = _ -> false);
@@ -171,13 +175,7 @@ class ShuffleDutyTest extends TrusteeFixture {
   void uploadOfAVoidedLeaseDoesNotDelayTheHoldersNextLease() throws Exception {
     Interceptor cheater = getInterceptor(MIXERS.get(1));
     cheater.inputFault = list -> new CiphertextList(list.first(), list.first());
-    MIXERS.forEach(mixer -> getInterceptor(mixer).isWithheld = ReadyMessage.class::isInstance);
-    cheater.isWithheld = _ -> false;
-    startTrusteesExcept();
-    awaitPrecomputation();
-    REPLICAS.forEach(replica -> getInterceptor(replica).isWithheld = _ -> true);
-    runVoting();
-    waitUntil(() -> getCascade().getPendingShuffle().isPresent());
+    logUndecidedShuffle(cheater);
     waitUntil(() -> !interceptor.getMessages(ReadyMessage.class).isEmpty());
     int uploadCount = interceptor.uploads.size();
     interceptor.uploadRelease = new CompletableFuture<>();
@@ -190,6 +188,16 @@ class ShuffleDutyTest extends TrusteeFixture {
     ShuffleMessage sent = awaitShuffleMessage(interceptor, 1);
     assertThat(sent.attempt()).isEqualTo(2);
     assertThat(sent.inputHash()).isEqualTo(getCascade().getInput().getHash());
+  }
+
+  private void logUndecidedShuffle(Interceptor cheater) throws Exception {
+    MIXERS.forEach(mixer -> getInterceptor(mixer).isWithheld = ReadyMessage.class::isInstance);
+    cheater.isWithheld = _ -> false;
+    startTrusteesExcept();
+    awaitPrecomputation();
+    REPLICAS.forEach(replica -> getInterceptor(replica).isWithheld = _ -> true);
+    runVoting();
+    waitUntil(() -> getCascade().getPendingShuffle().isPresent());
   }
 
   /** Only the commitment, its proof and the keep list may precede the lease. */

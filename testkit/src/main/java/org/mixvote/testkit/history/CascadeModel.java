@@ -1,10 +1,10 @@
 package org.mixvote.testkit.history;
 
-import java.util.Comparator;
-import java.util.ArrayDeque;
-import java.util.Deque;
 import static java.util.Map.entry;
 
+import java.util.ArrayDeque;
+import java.util.Comparator;
+import java.util.Deque;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
@@ -169,7 +169,8 @@ final class CascadeModel {
     Set<Trustee> replicas =
         replicasByVerdict.computeIfAbsent(entryId + valid, _ -> new HashSet<>());
     replicas.add(entry.getAuthor());
-    if (replicas.size() <= archive.getFaultLimit() || majorities.putIfAbsent(entryId, valid) != null) {
+    if (replicas.size() <= archive.getFaultLimit()
+        || majorities.putIfAbsent(entryId, valid) != null) {
       return;
     }
     if (isShuffleVerdict) {
@@ -213,7 +214,9 @@ final class CascadeModel {
   }
 
   private String getLeasedListHash() {
-    return undecidedShuffles.isEmpty() ? currentListHash : readOutputHash(undecidedShuffles.getLast());
+    return undecidedShuffles.isEmpty()
+        ? currentListHash
+        : readOutputHash(undecidedShuffles.getLast());
   }
 
   private static String readOutputHash(Entry shuffle) {
@@ -224,13 +227,18 @@ final class CascadeModel {
     List<Trustee> missingMixers = archive.listTrustees(Trustee.MIXER);
     missingMixers.removeAll(acceptedTrustees);
     undecidedShuffles.forEach(shuffle -> missingMixers.remove(shuffle.getAuthor()));
-    boolean isComplete = missingMixers.isEmpty() || (hasFloor(Trustee.MIXER) && hasFloor(Trustee.REPLICA) && missingMixers.stream().allMatch(this::isDispensable));
+    boolean isComplete =
+        missingMixers.isEmpty()
+            || (hasFloor(Trustee.MIXER)
+                && hasFloor(Trustee.REPLICA)
+                && missingMixers.stream().allMatch(this::isDispensable));
     if (isComplete && undecidedShuffles.isEmpty()) {
       sealLogSize = logSize;
       return;
     }
     boolean needsReplica =
-        !hasFloor(Trustee.REPLICA) && !missingMixers.isEmpty()
+        !hasFloor(Trustee.REPLICA)
+            && !missingMixers.isEmpty()
             && (isVersion1
                 ? missingMixers.stream().anyMatch(this::isDispensable)
                 : missingMixers.stream().allMatch(this::isDispensable));
@@ -285,7 +293,9 @@ final class CascadeModel {
   }
 
   private boolean hasFloor(String role) {
-    return shuffles.keySet().stream().filter(trustee -> trustee.role().equals(role) && !excludedTrustees.contains(trustee)).count()
+    return shuffles.keySet().stream()
+            .filter(trustee -> trustee.role().equals(role) && !excludedTrustees.contains(trustee))
+            .count()
         > archive.listTrustees(role).size() / (role.equals(Trustee.MIXER) ? 2 : 3);
   }
 

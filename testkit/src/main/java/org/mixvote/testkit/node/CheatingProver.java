@@ -1,8 +1,5 @@
 package org.mixvote.testkit.node;
 
-import org.mixvote.election.verification.CascadeVerifier;
-import org.mixvote.election.state.cascade.LeaseRecord;
-import org.mixvote.election.state.cascade.Lease;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -24,10 +21,13 @@ import org.mixvote.election.entry.ShuffleMessage;
 import org.mixvote.election.manifest.Manifest;
 import org.mixvote.election.state.ElectionSnapshot;
 import org.mixvote.election.state.cascade.Cascade;
+import org.mixvote.election.state.cascade.Lease;
+import org.mixvote.election.state.cascade.LeaseRecord;
 import org.mixvote.election.state.cascade.Review;
 import org.mixvote.election.state.cascade.ReviewStatus;
 import org.mixvote.election.verification.AuthorContexts;
 import org.mixvote.election.verification.BlobRecords;
+import org.mixvote.election.verification.CascadeVerifier;
 import org.mixvote.math.Point;
 import org.mixvote.math.Scalar;
 import org.mixvote.testkit.fault.Fault;
@@ -129,9 +129,14 @@ final class CheatingProver extends ForwardingProver {
   ProvenShuffle proveSecondShuffle() {
     ElectionSnapshot snapshot = context.getSnapshot();
     Cascade cascade = snapshot.cascade().orElseThrow();
-    Lease lease = cascade.getLeaseHistory().reversed().stream().map(LeaseRecord::lease)
-        .filter(granted -> granted.holder().equals(context.getSelf())).findFirst().orElseThrow();
-    CiphertextList input = new CascadeVerifier(context.getManifest(), blobs).getList(snapshot, lease.inputHash());
+    Lease lease =
+        cascade.getLeaseHistory().reversed().stream()
+            .map(LeaseRecord::lease)
+            .filter(granted -> granted.holder().equals(context.getSelf()))
+            .findFirst()
+            .orElseThrow();
+    CiphertextList input =
+        new CascadeVerifier(context.getManifest(), blobs).getList(snapshot, lease.inputHash());
     int generation = SECOND_SHUFFLE_GENERATION_OFFSET + lease.generation();
     ShuffleFactors factors = precomputeFactors(snapshot.getElectionKey().orElseThrow(), generation);
     return new RecordingProver(delegate, context).shuffleList(factors, input).prover().get();

@@ -236,7 +236,9 @@ final class ScenarioRun {
   }
 
   private long countExpiredLeases(TrusteeId holder) {
-    return streamCascadeSteps().filter(step -> step.outcome().equals("expired") && step.node().toTrustee().equals(holder)).count();
+    return streamCascadeSteps()
+        .filter(step -> step.outcome().equals("expired") && step.node().toTrustee().equals(holder))
+        .count();
   }
 
   private List<TrusteeId> listMissingNodes() {

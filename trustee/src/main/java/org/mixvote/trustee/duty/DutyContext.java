@@ -1,12 +1,12 @@
 package org.mixvote.trustee.duty;
 
-import java.util.concurrent.TimeoutException;
-import java.util.concurrent.TimeUnit;
-import java.util.concurrent.ExecutionException;
-import java.util.concurrent.Future;
-import java.util.concurrent.CancellationException;
 import java.io.IOException;
 import java.util.Optional;
+import java.util.concurrent.CancellationException;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.Future;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
 import java.util.function.Supplier;
 import org.mixvote.crypto.elgamal.CiphertextList;
 import org.mixvote.crypto.records.RecordSource;
@@ -48,7 +48,8 @@ public record DutyContext(
   }
 
   /** Returns the value of {@code result}, or throws like {@link #requireLiveLease}. */
-  <T> T awaitUnderLease(Future<T> result, Lease lease) throws InterruptedException, ExecutionException {
+  <T> T awaitUnderLease(Future<T> result, Lease lease)
+      throws InterruptedException, ExecutionException {
     while (true) {
       try {
         return result.get(LEASE_RECHECK_INTERVAL_MS, TimeUnit.MILLISECONDS);

@@ -1,10 +1,7 @@
 package org.mixvote.trustee.duty;
 
-import java.util.concurrent.TimeoutException;
-import java.util.concurrent.TimeUnit;
-import java.util.concurrent.ExecutionException;
 import java.util.concurrent.CancellationException;
-import java.util.Optional;
+import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Future;
 import java.util.concurrent.FutureTask;
 import java.util.function.Supplier;
@@ -30,7 +27,6 @@ public final class ShuffleCache {
       Supplier<Hash> seed,
       Future<ProvenShuffle> proof) {}
 
-
   private final DutyContext context;
   private final FactorCache factorCache;
   private @Nullable ComputedShuffle computedShuffle;
@@ -40,12 +36,12 @@ public final class ShuffleCache {
     this.factorCache = factorCache;
   }
 
-  /** Returns the shuffle of this trustee's {@code lease}, after replacing any other one. Throws {@link CancellationException} if the lease ends before its input is decoded. */
+  /**
+   * Returns the shuffle of this trustee's {@code lease}, after replacing any other one. Throws
+   * {@link CancellationException} if the lease ends before its input is decoded.
+   */
   synchronized ComputedShuffle computeLeasedShuffle(Lease lease) {
-    return computeShuffle(
-        lease.inputHash(),
-        lease.generation(),
-        () -> awaitInput(lease));
+    return computeShuffle(lease.inputHash(), lease.generation(), () -> awaitInput(lease));
   }
 
   /** Shuffles a list that is not accepted yet, unless this trustee is no longer the next holder. */
@@ -66,7 +62,9 @@ public final class ShuffleCache {
 
   /** Reads on another thread, so that a slow input of a voided lease cannot delay the next one. */
   private CiphertextList awaitInput(Lease lease) {
-    FutureTask<CiphertextList> input = new FutureTask<>(() -> context.pipeline().getList(context.getNewestSnapshot(), lease.inputHash()));
+    FutureTask<CiphertextList> input =
+        new FutureTask<>(
+            () -> context.pipeline().getList(context.getNewestSnapshot(), lease.inputHash()));
     Thread.ofPlatform().name("trustee-shuffle-input").daemon().start(input);
     try {
       return context.awaitUnderLease(input, lease);
@@ -75,7 +73,8 @@ public final class ShuffleCache {
       Thread.currentThread().interrupt();
       throw new CancellationException("the trustee has stopped");
     } catch (ExecutionException exception) {
-      throw exception.getCause() instanceof RuntimeException cause ? cause
+      throw exception.getCause() instanceof RuntimeException cause
+          ? cause
           : new IllegalStateException("reading list " + lease.inputHash() + " failed", exception);
     }
   }

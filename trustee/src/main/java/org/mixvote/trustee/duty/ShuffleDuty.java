@@ -1,18 +1,13 @@
 package org.mixvote.trustee.duty;
 
-import java.util.concurrent.TimeUnit;
-import java.util.concurrent.TimeoutException;
-import org.slf4j.LoggerFactory;
-import org.slf4j.Logger;
-import org.mixvote.election.state.cascade.LeaseRecord;
-import org.mixvote.common.MalformedDataException;
-import java.util.concurrent.CancellationException;
-import java.util.List;
 import java.io.IOException;
+import java.util.List;
 import java.util.Optional;
 import java.util.OptionalInt;
+import java.util.concurrent.CancellationException;
 import java.util.concurrent.ExecutionException;
 import org.jspecify.annotations.Nullable;
+import org.mixvote.common.MalformedDataException;
 import org.mixvote.crypto.records.RecordSource;
 import org.mixvote.crypto.shuffle.ProvenShuffle;
 import org.mixvote.election.entry.ReadyMessage;
@@ -20,8 +15,11 @@ import org.mixvote.election.entry.ShuffleMessage;
 import org.mixvote.election.state.ElectionSnapshot;
 import org.mixvote.election.state.cascade.Cascade;
 import org.mixvote.election.state.cascade.Lease;
+import org.mixvote.election.state.cascade.LeaseRecord;
 import org.mixvote.tlog.blob.StoredBlob;
 import org.mixvote.trustee.duty.ShuffleCache.ComputedShuffle;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** Announces readiness, and publishes the shuffle under the lease. */
 public final class ShuffleDuty implements Duty {
@@ -77,15 +75,20 @@ public final class ShuffleDuty implements Duty {
     } catch (MalformedDataException exception) {
       // The verdicts on the input's author will void this lease.
       abandonedLease = lease;
-      LOGGER.warn("leased list {} cannot be decoded: {}", lease.inputHash(), exception.getMessage());
+      LOGGER.warn(
+          "leased list {} cannot be decoded: {}", lease.inputHash(), exception.getMessage());
     }
   }
 
   /** A voided holder posts no new {@code Ready}, but its next input needs the next generation. */
   private void prepareAfterVoidedLease(ElectionSnapshot snapshot, Cascade cascade) {
-    List<LeaseRecord> ownLeases = cascade.getLeaseHistory().stream().filter(granted -> granted.lease().holder().equals(context.self())).toList();
+    List<LeaseRecord> ownLeases =
+        cascade.getLeaseHistory().stream()
+            .filter(granted -> granted.lease().holder().equals(context.self()))
+            .toList();
     if (!ownLeases.isEmpty() && ownLeases.getLast().isVoided()) {
-      int newestGeneration = ownLeases.stream().mapToInt(granted -> granted.lease().generation()).max().orElseThrow();
+      int newestGeneration =
+          ownLeases.stream().mapToInt(granted -> granted.lease().generation()).max().orElseThrow();
       factorCache.prepareFactors(snapshot.getElectionKey().orElseThrow(), newestGeneration + 1);
     }
   }
@@ -139,9 +142,10 @@ public final class ShuffleDuty implements Duty {
     }
   }
 
-  private ProvenShuffle awaitProof(ComputedShuffle shuffle, Lease lease) throws InterruptedException {
+  private ProvenShuffle awaitProof(ComputedShuffle shuffle, Lease lease)
+      throws InterruptedException {
     try {
- return context.awaitUnderLease(shuffle.proof(), lease);
+      return context.awaitUnderLease(shuffle.proof(), lease);
     } catch (ExecutionException exception) {
       shuffleCache.discardShuffle();
       throw new IllegalStateException(

@@ -1,20 +1,19 @@
 package org.mixvote.trustee.duty;
 
-import org.mixvote.election.state.cascade.CascadeStatus;
-import org.mixvote.common.Hash;
-import java.util.Map;
 import java.io.IOException;
+import java.util.Map;
 import java.util.Optional;
-import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import org.mixvote.common.Hash;
 import org.mixvote.common.VerificationException;
 import org.mixvote.election.participant.TrusteeId;
 import org.mixvote.election.state.ElectionSnapshot;
 import org.mixvote.election.state.cascade.Cascade;
+import org.mixvote.election.state.cascade.CascadeStatus;
 import org.mixvote.election.state.cascade.Lease;
 import org.mixvote.election.state.cascade.Review;
 import org.mixvote.election.state.cascade.ReviewStatus;
@@ -75,7 +74,11 @@ public final class VerificationDuty implements Duty {
   }
 
   private boolean verifyNextShuffle(ElectionSnapshot snapshot) {
-    boolean awaitsOwnLease = snapshot.cascade().filter(cascade -> cascade.getLease().isEmpty() && isNextMixer()).isPresent();
+    boolean awaitsOwnLease =
+        snapshot
+            .cascade()
+            .filter(cascade -> cascade.getLease().isEmpty() && isNextMixer())
+            .isPresent();
     return verifyNext(
         "verify_shuffle",
         snapshot.cascade().stream()
@@ -90,9 +93,12 @@ public final class VerificationDuty implements Duty {
       ElectionSnapshot snapshot, TrusteeId author) {
     Supplier<StepStatus> verification =
         () -> context.pipeline().verifyOrDeferShuffles(snapshot, author);
-    boolean isHolder = snapshot.cascade().orElseThrow().getStatus(context.self()) == CascadeStatus.LEASED;
+    boolean isHolder =
+        snapshot.cascade().orElseThrow().getStatus(context.self()) == CascadeStatus.LEASED;
     StepStatus status =
-        isNextMixer() || (isHolder && context.self().isMixer()) ? Parallelism.callAtLowPriority(verification) : verification.get();
+        isNextMixer() || (isHolder && context.self().isMixer())
+            ? Parallelism.callAtLowPriority(verification)
+            : verification.get();
     return status == StepStatus.CHECKED
         ? context.pipeline().checkShuffle(snapshot, author)
         : Optional.empty();
@@ -124,7 +130,11 @@ public final class VerificationDuty implements Duty {
       Map<TrusteeId, Hash> entryHashesByAuthor,
       Function<TrusteeId, Optional<VerificationException>> check) {
     Optional<? extends Review<?>> next =
-        reviews.filter(review -> !review.entry().entryHash().equals(entryHashesByAuthor.get(review.getAuthor()))).findFirst();
+        reviews
+            .filter(
+                review ->
+                    !review.entry().entryHash().equals(entryHashesByAuthor.get(review.getAuthor())))
+            .findFirst();
     next.ifPresent(
         review -> {
           TrusteeId author = review.getAuthor();

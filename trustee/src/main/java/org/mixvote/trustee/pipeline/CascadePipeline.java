@@ -1,6 +1,5 @@
 package org.mixvote.trustee.pipeline;
 
-import org.mixvote.election.entry.Logged;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Optional;
@@ -9,6 +8,7 @@ import org.mixvote.common.VerificationException;
 import org.mixvote.crypto.elgamal.CiphertextList;
 import org.mixvote.crypto.records.PointCache;
 import org.mixvote.crypto.shuffle.ShuffleSession;
+import org.mixvote.election.entry.Logged;
 import org.mixvote.election.entry.ShuffleMessage;
 import org.mixvote.election.manifest.Manifest;
 import org.mixvote.election.participant.TrusteeId;
@@ -90,9 +90,11 @@ public final class CascadePipeline implements CascadeChecker {
 
   /**
    * Processes the logged shuffles in order, up to the author's. Once a shuffle is accepted and its
-   * output leased, what remains of it is merged into the next one, which costs a quarter as much. An undecided one is merged if the next is logged, in batches of at most 3.
+   * output leased, what remains of it is merged into the next one, which costs a quarter as much.
+   * An undecided one is merged if the next is logged, in batches of at most 3.
    *
-   * @return whether the author's step is checked or deferred; or cancelled, if it is voided or follows an invalid undecided one
+   * @return whether the author's step is checked or deferred; or cancelled, if it is voided or
+   *     follows an invalid undecided one
    * @throws VerificationException if the board's decision on one of them contradicts its finding
    */
   public StepStatus verifyOrDeferShuffles(ElectionSnapshot snapshot, TrusteeId author) {
@@ -145,7 +147,8 @@ public final class CascadePipeline implements CascadeChecker {
   }
 
   @Override
-  public Optional<VerificationException> checkVoidedShuffle(ElectionSnapshot snapshot, Logged<ShuffleMessage> shuffle) {
+  public Optional<VerificationException> checkVoidedShuffle(
+      ElectionSnapshot snapshot, Logged<ShuffleMessage> shuffle) {
     return plainVerifier.checkVoidedShuffle(snapshot, shuffle);
   }
 

@@ -1,10 +1,10 @@
 package org.mixvote.trustee.pipeline;
 
-import java.util.Optional;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.SequencedMap;
 import java.util.Set;
 import java.util.stream.Stream;
@@ -15,7 +15,6 @@ import org.mixvote.election.entry.ShuffleMessage;
 import org.mixvote.election.state.ElectionSnapshot;
 import org.mixvote.election.state.ballots.CascadeInput;
 import org.mixvote.election.state.cascade.Cascade;
-import org.mixvote.election.state.cascade.CascadeStatus;
 import org.mixvote.election.state.cascade.Lease;
 import org.mixvote.election.state.cascade.LeaseRecord;
 import org.mixvote.election.state.cascade.Review;
@@ -81,9 +80,14 @@ final class StepTable {
   /** Tells whether {@code step} is voided, or follows an undecided step that has a defect. */
   synchronized boolean isObsolete(CascadeStep step) {
     return isVoided(step)
-        || getCascade().getShuffles().stream().filter(Review::isPending).map(this::getStep)
-            .anyMatch(earlier -> earlier.getLease().number() < step.getLease().number()
-                && earlier.getStatus() == StepStatus.CHECKED && earlier.getFinding().isPresent());
+        || getCascade().getShuffles().stream()
+            .filter(Review::isPending)
+            .map(this::getStep)
+            .anyMatch(
+                earlier ->
+                    earlier.getLease().number() < step.getLease().number()
+                        && earlier.getStatus() == StepStatus.CHECKED
+                        && earlier.getFinding().isPresent());
   }
 
   /** Tells whether the live lease's output can be decoded within the limit on decoded steps. */
@@ -128,7 +132,9 @@ final class StepTable {
     for (LeaseRecord granted : cascade.getLeaseHistory()) {
       CascadeStep step =
           steps.computeIfAbsent(granted.lease(), lease -> new CascadeStep(lease, blobs));
-      cascade.getVoidedShuffles().stream().filter(granted.lease()::isCompletedBy).forEach(step::recordEntry);
+      cascade.getVoidedShuffles().stream()
+          .filter(granted.lease()::isCompletedBy)
+          .forEach(step::recordEntry);
       // A logged step is never cancelled, because the deferred sums may include it.
       if (granted.hasExpired() || (granted.isVoided() && step.findEntry().isEmpty())) {
         step.cancelWork();
@@ -147,7 +153,9 @@ final class StepTable {
 
   private Optional<Review<ShuffleMessage>> findReview(CascadeStep step) {
     Lease lease = step.getLease();
-    return getCascade().findShuffle(lease.holder()).filter(review -> lease.isCompletedBy(review.entry()));
+    return getCascade()
+        .findShuffle(lease.holder())
+        .filter(review -> lease.isCompletedBy(review.entry()));
   }
 
   private boolean isVoided(CascadeStep step) {

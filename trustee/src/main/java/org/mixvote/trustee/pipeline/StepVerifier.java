@@ -102,8 +102,13 @@ final class StepVerifier {
 
   /** Checks an open, logged step, or defers its remaining sums as soon as the schedule allows. */
   synchronized void checkOrDeferStep(CascadeStep step) {
-    processStep(step, () -> steps.isAccepted(step) ? steps.hasLaterLease(step)
-        : deferredSteps.size() + 1 < MAXIMUM_UNDECIDED_BATCH_SIZE && steps.hasUndecidedSuccessor(step));
+    processStep(
+        step,
+        () ->
+            steps.isAccepted(step)
+                ? steps.hasLaterLease(step)
+                : deferredSteps.size() + 1 < MAXIMUM_UNDECIDED_BATCH_SIZE
+                    && steps.hasUndecidedSuccessor(step));
   }
 
   private void processStep(CascadeStep step, BooleanSupplier isDeferrable) {

@@ -1,17 +1,15 @@
 package org.mixvote.trustee.pipeline;
 
-import org.mixvote.election.entry.ShuffleMessage;
-import org.mixvote.election.entry.Logged;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Optional;
 import org.mixvote.common.ByteWriter;
 import org.mixvote.common.Hash;
+import org.mixvote.election.entry.Logged;
+import org.mixvote.election.entry.ShuffleMessage;
 import org.mixvote.election.participant.TrusteeId;
 import org.mixvote.election.state.ElectionSnapshot;
-import org.mixvote.election.state.cascade.Cascade;
-import org.mixvote.election.state.cascade.CascadeStatus;
 import org.mixvote.election.verification.AuthorContexts;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -53,7 +51,14 @@ final class ValidShuffleCache {
             .writeHash(AuthorContexts.computeContext(snapshot.manifest(), author))
             .writeBytes(snapshot.getElectionKey().orElseThrow().toBytes())
             .writeHash(snapshot.findCommitment(author).orElseThrow().entry().entryHash())
-            .writeHash(snapshot.cascade().orElseThrow().findKeepList(author).orElseThrow().reference().id())
+            .writeHash(
+                snapshot
+                    .cascade()
+                    .orElseThrow()
+                    .findKeepList(author)
+                    .orElseThrow()
+                    .reference()
+                    .id())
             .writeHash(shuffle.entryHash())
             .toHash();
     return directory.orElseThrow().resolve(key.toHex() + ".valid");

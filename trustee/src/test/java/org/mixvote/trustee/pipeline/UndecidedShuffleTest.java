@@ -14,7 +14,12 @@ class UndecidedShuffleTest extends PipelineFixture {
   void batchHasAtMostThreeUndecidedSteps() {
     postShuffles(4, -1);
     assertThat(IntStream.of(0, 1, 2, 0, 3).mapToObj(this::processShuffle))
-        .containsExactly(StepStatus.DEFERRED, StepStatus.DEFERRED, StepStatus.CHECKED, StepStatus.CHECKED, StepStatus.CHECKED);
+        .containsExactly(
+            StepStatus.DEFERRED,
+            StepStatus.DEFERRED,
+            StepStatus.CHECKED,
+            StepStatus.CHECKED,
+            StepStatus.CHECKED);
   }
 
   @ParameterizedTest
@@ -42,7 +47,10 @@ class UndecidedShuffleTest extends PipelineFixture {
   private void postShuffles(int count, int cheaterIndex) {
     for (int index = 0; index < count; index++) {
       trustees.acquireLease(ofMixer(index));
-      driver.postMessage(ofMixer(index), trustees.createShuffle(index == cheaterIndex ? PipelineFixture::swapPoints : UnaryOperator.identity()));
+      driver.postMessage(
+          ofMixer(index),
+          trustees.createShuffle(
+              index == cheaterIndex ? PipelineFixture::swapPoints : UnaryOperator.identity()));
     }
   }
 

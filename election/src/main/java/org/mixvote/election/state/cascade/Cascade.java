@@ -3,7 +3,6 @@ package org.mixvote.election.state.cascade;
 import static org.mixvote.election.state.rejection.RejectedEntryException.rejectIf;
 import static org.mixvote.election.state.rejection.RejectionCode.DUPLICATE;
 import static org.mixvote.election.state.rejection.RejectionCode.INVALID_CONTENT;
-import static org.mixvote.election.state.rejection.RejectionCode.LIMIT_REACHED;
 import static org.mixvote.election.state.rejection.RejectionCode.OBSOLETE;
 import static org.mixvote.election.state.rejection.RejectionCode.PREMATURE;
 import static org.mixvote.election.state.rejection.RejectionCode.UNAUTHORIZED;
@@ -18,13 +17,11 @@ import org.mixvote.election.entry.Logged;
 import org.mixvote.election.entry.ReadyMessage;
 import org.mixvote.election.entry.ShuffleMessage;
 import org.mixvote.election.entry.VerdictMessage;
-import org.mixvote.election.entry.VerdictSubject;
 import org.mixvote.election.manifest.CascadeRules;
 import org.mixvote.election.manifest.Manifest;
 import org.mixvote.election.participant.TrusteeId;
 import org.mixvote.election.state.ballots.CascadeInput;
 import org.mixvote.election.state.collection.ImmutableCollections;
-import org.mixvote.election.state.rejection.RejectedEntryException;
 import org.mixvote.election.state.time.BoardClock;
 import org.mixvote.tlog.blob.StoredBlob;
 
@@ -230,7 +227,7 @@ public final class Cascade {
         INVALID_CONTENT,
         () -> trustee + " may not post a waiver for attempt " + ready.attempt());
     requireUnsealed();
- getEligibility().requireOpenAttempt(trustee, ready.attempt(), queue.getAttempt(trustee));
+    getEligibility().requireOpenAttempt(trustee, ready.attempt(), queue.getAttempt(trustee));
     rejectIf(
         queue.isReady(trustee),
         DUPLICATE,
@@ -253,7 +250,8 @@ public final class Cascade {
   public Cascade withShuffle(Logged<ShuffleMessage> shuffle, BoardClock clock) {
     TrusteeId author = shuffle.author();
     requireUnsealed();
-    getEligibility().requireOpenAttempt(author, shuffle.message().attempt(), queue.getLeaseAttempt(author));
+    getEligibility()
+        .requireOpenAttempt(author, shuffle.message().attempt(), queue.getLeaseAttempt(author));
     rejectIf(
         getStatus(author) != CascadeStatus.LEASED, PREMATURE, () -> author + " holds no lease");
     Hash inputHash = shuffle.message().inputHash();
@@ -272,7 +270,8 @@ public final class Cascade {
   public Cascade withVerdict(Logged<VerdictMessage> verdict, BoardClock clock) {
     Cascade next = new Cascade(this);
     next.chain = chain.withVerdict(verdict, manifest);
-    chain.streamPendingShuffles()
+    chain
+        .streamPendingShuffles()
         .flatMap(pending -> next.findShuffle(pending.getAuthor()).stream())
         .filter(review -> !review.isPending())
         .forEach(review -> next.applyDecision(review, clock));
@@ -295,7 +294,9 @@ public final class Cascade {
   }
 
   private Cascade sealOrGrant(BoardClock clock) {
-    if (isSealed || getLease().isPresent() || chain.streamPendingShuffles().count() >= getRules().maximumUndecidedCount()) {
+    if (isSealed
+        || getLease().isPresent()
+        || chain.streamPendingShuffles().count() >= getRules().maximumUndecidedCount()) {
       return this;
     }
     isSealed = getEligibility().meetsSealCondition();
@@ -310,7 +311,9 @@ public final class Cascade {
   private void grantLease(TrusteeId holder, BoardClock clock) {
     int turn = getEligibility().getTurn(holder);
     long durationMs = getRules().computeTurnMs(turn, hasWaiver(holder), input.getBallotCount());
-    queue = queue.withGrant(holder, chain.findLastOutputHash().orElseGet(input::getHash), durationMs, clock);
+    queue =
+        queue.withGrant(
+            holder, chain.findLastOutputHash().orElseGet(input::getHash), durationMs, clock);
     overdueAuthors = List.of();
   }
 

@@ -1,11 +1,12 @@
 package org.mixvote.election.state.cascade;
 
-import static org.mixvote.election.state.rejection.RejectionCode.LIMIT_REACHED;
-import static org.mixvote.election.state.rejection.RejectionCode.UNAUTHORIZED;
-import static org.mixvote.election.state.rejection.RejectionCode.DUPLICATE;
-import static org.mixvote.election.state.rejection.RejectionCode.PREMATURE;
-import static org.mixvote.election.state.rejection.RejectedEntryException.requireSequenceNumber;
 import static org.mixvote.election.state.rejection.RejectedEntryException.rejectIf;
+import static org.mixvote.election.state.rejection.RejectedEntryException.requireSequenceNumber;
+import static org.mixvote.election.state.rejection.RejectionCode.DUPLICATE;
+import static org.mixvote.election.state.rejection.RejectionCode.LIMIT_REACHED;
+import static org.mixvote.election.state.rejection.RejectionCode.PREMATURE;
+import static org.mixvote.election.state.rejection.RejectionCode.UNAUTHORIZED;
+
 import java.util.List;
 import java.util.Optional;
 import java.util.SortedMap;
@@ -52,7 +53,8 @@ record Eligibility(
   /** Rejects a {@code Ready} or {@code Shuffle} unless its author may still use {@code attempt}. */
   void requireOpenAttempt(TrusteeId trustee, int attempt, int expectedAttempt) {
     CascadeStatus status = getStatus(trustee);
-    rejectIf(chain.findShuffle(trustee).isPresent(),
+    rejectIf(
+        chain.findShuffle(trustee).isPresent(),
         attempt > expectedAttempt && chain.isVoidable(trustee) ? PREMATURE : DUPLICATE,
         () -> trustee + " has already shuffled");
     rejectIf(status == CascadeStatus.EXCLUDED, UNAUTHORIZED, () -> trustee + " is excluded");
@@ -60,7 +62,9 @@ record Eligibility(
     // A floor that includes undecided shuffles can be lost again.
     rejectIf(
         status == CascadeStatus.OUT_OF_ATTEMPTS,
-        isOutOfAttempts(trustee, chain.reviews().stream().filter(Review::isAccepted)) ? LIMIT_REACHED : PREMATURE,
+        isOutOfAttempts(trustee, chain.reviews().stream().filter(Review::isAccepted))
+            ? LIMIT_REACHED
+            : PREMATURE,
         () -> trustee + " gets no attempt " + attempt);
   }
 
@@ -135,7 +139,8 @@ record Eligibility(
   }
 
   private boolean reachesFloor(Role role, Stream<Review<ShuffleMessage>> shuffles) {
-    return shuffles.filter(shuffle -> shuffle.getAuthor().role() == role).count() >= manifest.getCommittee(role).shuffleFloor();
+    return shuffles.filter(shuffle -> shuffle.getAuthor().role() == role).count()
+        >= manifest.getCommittee(role).shuffleFloor();
   }
 
   private Stream<TrusteeId> streamMembers(Role role) {
@@ -143,8 +148,13 @@ record Eligibility(
   }
 
   private Optional<TrusteeId> findFirstReady(Role role) {
-    List<TrusteeId> readyMembers = queue.order().stream()
-        .filter(trustee -> trustee.role() == role && getStatus(trustee) == CascadeStatus.READY).toList();
-    return readyMembers.stream().filter(trustee -> getTurn(trustee) == 1).findFirst().or(() -> readyMembers.stream().findFirst());
+    List<TrusteeId> readyMembers =
+        queue.order().stream()
+            .filter(trustee -> trustee.role() == role && getStatus(trustee) == CascadeStatus.READY)
+            .toList();
+    return readyMembers.stream()
+        .filter(trustee -> getTurn(trustee) == 1)
+        .findFirst()
+        .or(() -> readyMembers.stream().findFirst());
   }
 }

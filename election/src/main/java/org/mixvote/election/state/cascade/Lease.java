@@ -1,8 +1,8 @@
 package org.mixvote.election.state.cascade;
 
-import org.mixvote.election.entry.ShuffleMessage;
-import org.mixvote.election.entry.Logged;
 import org.mixvote.common.Hash;
+import org.mixvote.election.entry.Logged;
+import org.mixvote.election.entry.ShuffleMessage;
 import org.mixvote.election.participant.TrusteeId;
 
 /**

@@ -1,16 +1,16 @@
 package org.mixvote.election.state.cascade;
 
-import java.util.stream.Stream;
 import java.util.ArrayList;
-import org.mixvote.election.entry.ShuffleMessage;
-import org.mixvote.election.entry.Logged;
 import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.SortedMap;
+import java.util.stream.Stream;
 import org.mixvote.common.Hash;
+import org.mixvote.election.entry.Logged;
 import org.mixvote.election.entry.ReadyMessage;
+import org.mixvote.election.entry.ShuffleMessage;
 import org.mixvote.election.manifest.Manifest;
 import org.mixvote.election.participant.TrusteeId;
 import org.mixvote.election.state.collection.ImmutableCollections;
@@ -50,7 +50,10 @@ record LeaseQueue(
   /** Counts voided leases too, so that a repeated shuffle of one input is a new log entry. */
   int getLeaseAttempt(TrusteeId trustee) {
     return getAttempt(trustee)
-        + (int) history.stream().filter(granted -> granted.isVoided() && granted.lease().holder().equals(trustee)).count();
+        + (int)
+            history.stream()
+                .filter(granted -> granted.isVoided() && granted.lease().holder().equals(trustee))
+                .count();
   }
 
   Optional<ReadyMessage> findRequest(TrusteeId trustee) {
@@ -123,7 +126,9 @@ record LeaseQueue(
   LeaseQueue withRejection(Logged<ShuffleMessage> rejected, long timeMs) {
     List<LeaseRecord> records = new ArrayList<>(history);
     List<TrusteeId> holders = new ArrayList<>();
-    for (int number = records.size() - 1; !records.get(number).lease().isCompletedBy(rejected); number--) {
+    for (int number = records.size() - 1;
+        !records.get(number).lease().isCompletedBy(rejected);
+        number--) {
       LeaseRecord granted = records.get(number);
       if (!granted.hasExpired()) {
         records.set(number, granted.toVoided(timeMs));
@@ -134,11 +139,14 @@ record LeaseQueue(
   }
 
   private List<TrusteeId> moveToBack(List<TrusteeId> trustees) {
-    return Stream.concat(order.stream().filter(other -> !trustees.contains(other)), trustees.stream()).toList();
+    return Stream.concat(
+            order.stream().filter(other -> !trustees.contains(other)), trustees.stream())
+        .toList();
   }
 
   private List<LeaseRecord> endLease(long timeMs, boolean hasExpired) {
     return ImmutableCollections.replaceLast(
-        history, new LeaseRecord(history.getLast().lease(), OptionalLong.of(timeMs), hasExpired, false));
+        history,
+        new LeaseRecord(history.getLast().lease(), OptionalLong.of(timeMs), hasExpired, false));
   }
 }

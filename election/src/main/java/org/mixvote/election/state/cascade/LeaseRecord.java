@@ -7,7 +7,8 @@ import java.util.OptionalLong;
  *
  * @param isVoided whether an earlier step was rejected while this one was live or undecided
  */
-public record LeaseRecord(Lease lease, OptionalLong endTimeMs, boolean hasExpired, boolean isVoided) {
+public record LeaseRecord(
+    Lease lease, OptionalLong endTimeMs, boolean hasExpired, boolean isVoided) {
   LeaseRecord toVoided(long timeMs) {
     return new LeaseRecord(lease, OptionalLong.of(endTimeMs.orElse(timeMs)), false, true);
   }

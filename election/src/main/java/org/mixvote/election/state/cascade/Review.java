@@ -1,7 +1,5 @@
 package org.mixvote.election.state.cascade;
 
-import java.util.EnumMap;
-import java.util.Map;
 import static org.mixvote.election.state.rejection.RejectedEntryException.rejectIf;
 import static org.mixvote.election.state.rejection.RejectionCode.DUPLICATE;
 import static org.mixvote.election.state.rejection.RejectionCode.INVALID_CONTENT;
@@ -9,7 +7,9 @@ import static org.mixvote.election.state.rejection.RejectionCode.OBSOLETE;
 import static org.mixvote.election.state.rejection.RejectionCode.PREMATURE;
 import static org.mixvote.election.state.rejection.RejectionCode.UNAUTHORIZED;
 
+import java.util.EnumMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import org.mixvote.election.entry.Logged;
 import org.mixvote.election.entry.VerdictMessage;
@@ -91,8 +91,10 @@ public record Review<M>(
   Review<M> applyVerdicts(Manifest manifest) {
     Map<ReviewStatus, Integer> counts = new EnumMap<>(ReviewStatus.class);
     for (Logged<VerdictMessage> verdict : verdicts) {
-      ReviewStatus decision = verdict.message().isAcceptance() ? ReviewStatus.ACCEPTED : ReviewStatus.REJECTED;
-      if (counts.merge(decision, 1, Integer::sum) == manifest.getLogIdentity().getWeakQuorumSize()) {
+      ReviewStatus decision =
+          verdict.message().isAcceptance() ? ReviewStatus.ACCEPTED : ReviewStatus.REJECTED;
+      if (counts.merge(decision, 1, Integer::sum)
+          == manifest.getLogIdentity().getWeakQuorumSize()) {
         return new Review<>(subject, entry, verdicts, decision);
       }
     }

@@ -24,7 +24,8 @@ import org.mixvote.election.state.collection.ImmutableCollections;
  * @param reviews at most one for each trustee; the undecided ones are last
  * @param voidedShuffles those that were undecided when an earlier one was rejected
  */
-record ShuffleChain(List<Review<ShuffleMessage>> reviews, List<Logged<ShuffleMessage>> voidedShuffles) {
+record ShuffleChain(
+    List<Review<ShuffleMessage>> reviews, List<Logged<ShuffleMessage>> voidedShuffles) {
   static final ShuffleChain EMPTY = new ShuffleChain(List.of(), List.of());
 
   Optional<Review<ShuffleMessage>> findShuffle(TrusteeId trustee) {
@@ -41,7 +42,9 @@ record ShuffleChain(List<Review<ShuffleMessage>> reviews, List<Logged<ShuffleMes
 
   /** Returns the last output that is neither rejected nor voided. */
   Optional<Hash> findLastOutputHash() {
-    return streamUnrejectedShuffles().reduce((_, later) -> later).map(review -> review.getMessage().getOutputHash());
+    return streamUnrejectedShuffles()
+        .reduce((_, later) -> later)
+        .map(review -> review.getMessage().getOutputHash());
   }
 
   /** Tells whether the shuffle of {@code trustee} follows an undecided one. */
@@ -52,12 +55,16 @@ record ShuffleChain(List<Review<ShuffleMessage>> reviews, List<Logged<ShuffleMes
   ShuffleChain withShuffle(Logged<ShuffleMessage> shuffle) {
     for (Logged<ShuffleMessage> voided : voidedShuffles) {
       rejectIf(
-          voided.author().equals(shuffle.author()) && isEquivocation(voided.message(), shuffle.message()),
+          voided.author().equals(shuffle.author())
+              && isEquivocation(voided.message(), shuffle.message()),
           INVALID_CONTENT,
-          () -> "the shuffle differs from that of the same input at log index " + voided.logIndex());
+          () ->
+              "the shuffle differs from that of the same input at log index " + voided.logIndex());
     }
     return new ShuffleChain(
-        ImmutableCollections.appendElement(reviews, Review.createPending(VerdictSubject.SHUFFLE, shuffle)), voidedShuffles);
+        ImmutableCollections.appendElement(
+            reviews, Review.createPending(VerdictSubject.SHUFFLE, shuffle)),
+        voidedShuffles);
   }
 
   ShuffleChain withVerdict(Logged<VerdictMessage> verdict, Manifest manifest) {
@@ -74,7 +81,10 @@ record ShuffleChain(List<Review<ShuffleMessage>> reviews, List<Logged<ShuffleMes
         () -> "shuffle " + entryHash + " of " + author + " is not logged");
     Review<ShuffleMessage> judged = Review.recordVerdict(target, verdict);
     return new ShuffleChain(
-        reviews.stream().map(review -> review.getAuthor().equals(author) ? judged : review).toList(), voidedShuffles)
+            reviews.stream()
+                .map(review -> review.getAuthor().equals(author) ? judged : review)
+                .toList(),
+            voidedShuffles)
         .decideInOrder(manifest);
   }
 

@@ -91,12 +91,13 @@ public final class SimulatedTrustees {
             lease -> {
               postShuffle(lease, snapshot.turnout().voterCount());
               if (snapshot.cascade().flatMap(Cascade::getPendingShuffle).isEmpty()) {
-postOverdue(lease, snapshot.clock().uptimeMs());
-}
+                postOverdue(lease, snapshot.clock().uptimeMs());
+              }
             });
     snapshot
         .cascade()
-        .map(Cascade::getShuffles).orElse(List.of())
+        .map(Cascade::getShuffles)
+        .orElse(List.of())
         .forEach(review -> postVerdicts(review, !isCheating(review.getAuthor())));
   }
 
