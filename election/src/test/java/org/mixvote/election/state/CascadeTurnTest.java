@@ -1,10 +1,10 @@
 package org.mixvote.election.state;
 
-import static org.mixvote.election.state.Scenarios.ELECTION;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.mixvote.election.participant.TrusteeId.ofMixer;
 import static org.mixvote.election.participant.TrusteeId.ofReplica;
 import static org.mixvote.election.state.Scenarios.BALLOT_COUNT;
+import static org.mixvote.election.state.Scenarios.ELECTION;
 import static org.mixvote.election.state.Scenarios.MIXERS;
 import static org.mixvote.election.state.Scenarios.PLACEHOLDERS;
 import static org.mixvote.election.state.Scenarios.REPLICAS;
@@ -68,7 +68,8 @@ class CascadeTurnTest {
     ElectionState state = driver.getState();
     assertThat(state.findLeaseOfShuffle(ELECTION.signEntry(ofMixer(0), truncated))).isEmpty();
     assertThat(state.findLeaseOfShuffle(ELECTION.signEntry(ofMixer(1), valid))).isEmpty();
-    assertThat(state.findLeaseOfShuffle(ELECTION.signEntry(ofMixer(0), valid))).contains(driver.getLease());
+    assertThat(state.findLeaseOfShuffle(ELECTION.signEntry(ofMixer(0), valid)))
+        .contains(driver.getLease());
   }
 
   @Test
