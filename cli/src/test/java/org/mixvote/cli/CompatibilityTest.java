@@ -153,6 +153,24 @@ class CompatibilityTest {
         .endsWith(URI.create("http://127.0.0.1:32430"));
   }
 
+  @Test
+  void previewTellsWhichKeysLengthenTheTurns() throws IOException {
+    Path file = fixture.resolvePath("officials/election.toml");
+    String text =
+        Files.readString(file).replaceFirst("(?ms)^\\[timeouts].*", "")
+            + "\n[timeouts]\nlease_base_ms = 60000\n";
+    String command = "election preview ./officials/election.toml";
+
+    Files.writeString(file, text);
+    assertThat(fixture.runCommand(command).assertSuccess().output())
+        .contains("do not lengthen a mixer's turns");
+
+    Files.writeString(file, text + "[cascade]\nfirst_turn_ms = 60000\n");
+    assertThat(fixture.runCommand(command).assertSuccess().output())
+        .contains("the cascade's times are not the defaults")
+        .doesNotContain("do not lengthen");
+  }
+
   @ParameterizedTest
   @ValueSource(strings = {"mixer-0", "replica-0", "replica-3"})
   void trusteeRecordsStillForbidASecondInputAndASecondList(String party) throws IOException {

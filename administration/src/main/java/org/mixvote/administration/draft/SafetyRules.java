@@ -15,9 +15,11 @@ import java.util.stream.Stream;
 import org.mixvote.administration.input.CsvTable;
 import org.mixvote.common.MalformedDataException;
 import org.mixvote.election.json.Json;
+import org.mixvote.election.manifest.CascadeSettings;
 import org.mixvote.election.manifest.LocalizedText;
 import org.mixvote.election.manifest.ManifestBuilder;
 import org.mixvote.election.manifest.Question;
+import org.mixvote.election.manifest.RuleSettings;
 import org.mixvote.election.manifest.Timeouts;
 import org.mixvote.election.participant.Identity;
 
@@ -90,6 +92,7 @@ public final class SafetyRules {
           "the timeouts are not the defaults: "
               + new String(Json.encode(draft.rules().timeouts()), UTF_8));
     }
+    findCascadeWarning(draft).ifPresent(warnings::add);
     draft.questions().stream()
         .filter(question -> question.choices().size() == 1)
         .forEach(
@@ -104,6 +107,27 @@ public final class SafetyRules {
           });
     }
     return warnings;
+  }
+
+  private static Optional<String> findCascadeWarning(ElectionDraft draft) {
+    RuleSettings settings = draft.rules().settings();
+    if (settings == null) {
+      return Optional.empty();
+    }
+    CascadeSettings defaults =
+        CascadeSettings.createDefault(
+            draft.rollSize(), draft.participants().mixers().size(), draft.rules().rehearsal());
+    if (!settings.cascade().equals(defaults)) {
+      return Optional.of(
+          "the cascade's times are not the defaults: "
+              + new String(Json.encode(settings.cascade()), UTF_8));
+    }
+    Timeouts timeouts = draft.rules().timeouts();
+    return timeouts.leaseBaseMs() > Timeouts.DEFAULT.leaseBaseMs()
+            || timeouts.leaseMicrosecondsPerBallot() > Timeouts.DEFAULT.leaseMicrosecondsPerBallot()
+        ? Optional.of(
+            "lease_base_ms and lease_microseconds_per_ballot do not lengthen a mixer's turns; set first_turn_ms and second_turn_ms under [cascade]")
+        : Optional.empty();
   }
 
   private static List<String> listParticipantViolations(ElectionDraft.Participants participants) {
