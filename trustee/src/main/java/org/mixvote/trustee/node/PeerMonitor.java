@@ -19,6 +19,9 @@ final class PeerMonitor implements AutoCloseable {
   private static final Logger LOGGER = LoggerFactory.getLogger(PeerMonitor.class);
   private static final long PROBE_INTERVAL_MS = 3000;
 
+  /** Spreads the first handshakes, which would otherwise compete with a replica's rejoin. */
+  private static final long START_INTERVAL_MS = 250;
+
   private final Vertx vertx;
   private final Clock clock;
   private final Map<TrusteeId, PeerProbe> probes = new HashMap<>();
@@ -41,7 +44,11 @@ final class PeerMonitor implements AutoCloseable {
   }
 
   void startProbing() {
-    probes.forEach(this::probeRepeatedly);
+    long delayMs = 0;
+    for (Map.Entry<TrusteeId, PeerProbe> entry : probes.entrySet()) {
+      delayMs += START_INTERVAL_MS;
+      vertx.setTimer(delayMs, _ -> probeRepeatedly(entry.getKey(), entry.getValue()));
+    }
   }
 
   /** Returns the newest observation of each peer, in a new map. */
