@@ -69,7 +69,8 @@ public final class StepBenchmark {
   /** Takes the numbers of ballots, rounds and threads, and prints each phase's median and range. */
   public static void main(String[] arguments) {
     if (arguments.length != 3) {
-      throw new IllegalArgumentException("expected the arguments BALLOT_COUNT ROUND_COUNT THREAD_COUNT");
+      throw new IllegalArgumentException(
+          "expected the arguments BALLOT_COUNT ROUND_COUNT THREAD_COUNT");
     }
     System.out.println("vector kernels: " + Parallelism.warmUpVectorKernels());
     StepBenchmark benchmark = new StepBenchmark(Integer.parseInt(arguments[0]));
@@ -86,7 +87,8 @@ public final class StepBenchmark {
     ShuffleVerifier statement =
         measurePhase("statement", input.size(), () -> decodeStatement(input, shuffle));
     DeferredSums sums =
-        measurePhase("sums", input.size(), () -> deferStep(input, shuffle, statement, inheritedSums));
+        measurePhase(
+            "sums", input.size(), () -> deferStep(input, shuffle, statement, inheritedSums));
     if (!sums.checkSums(session, statement.getOutput())) {
       throw new IllegalStateException("the merged equations of two valid shuffles fail");
     }
@@ -137,7 +139,10 @@ public final class StepBenchmark {
     System.out.printf(
         Locale.ROOT,
         "%s %.2f (%.2f-%.2f)%n",
-        phase, sorted.get(sorted.size() / 2), sorted.getFirst(), sorted.getLast());
+        phase,
+        sorted.get(sorted.size() / 2),
+        sorted.getFirst(),
+        sorted.getLast());
   }
 
   private static ProvenShuffle encodeShuffle(ProvenShuffle step) {
@@ -145,6 +150,7 @@ public final class StepBenchmark {
   }
 
   private static RecordSource copyRecords(RecordSource source) {
-    return RecordSource.wrap(source.getRecordSize(), source.readRecords(0, source.getRecordCount()));
+    return RecordSource.wrap(
+        source.getRecordSize(), source.readRecords(0, source.getRecordCount()));
   }
 }

@@ -2,6 +2,7 @@ package org.mixvote.math;
 
 import java.util.Arrays;
 import java.util.List;
+import java.util.function.BooleanSupplier;
 import java.util.stream.IntStream;
 import org.mixvote.math.curve.JacobianPoint;
 import org.mixvote.math.multiplication.Pippenger;
@@ -16,7 +17,7 @@ public final class MultiScalarMultiplication {
   private static final int MINIMUM_BUCKET_METHOD_SIZE = 8;
 
   /** Beyond this size, wider windows save too little for the memory that they need. */
-  private static final int MAXIMUM_CHUNK_SIZE = 1 << 20;
+  private static final int MAXIMUM_CHUNK_SIZE = 1 << 22;
 
   private MultiScalarMultiplication() {}
 
@@ -26,6 +27,16 @@ public final class MultiScalarMultiplication {
 
   /** Applies the same scalars to each array, sharing the work on the scalars. */
   public static List<Point> computeAll(List<PointArray> pointArrays, ScalarArray scalars) {
+    return computeAll(pointArrays, scalars, () -> false);
+  }
+
+  /**
+   * Like {@link #computeAll(List, ScalarArray)}, but throws {@link
+   * java.util.concurrent.CancellationException} if {@code isCancelled} holds before a window of the
+   * bucket method.
+   */
+  public static List<Point> computeAll(
+      List<PointArray> pointArrays, ScalarArray scalars, BooleanSupplier isCancelled) {
     pointArrays.forEach(points -> scalars.requireSize("points", points.size()));
     if (scalars.size() < MINIMUM_BUCKET_METHOD_SIZE) {
       return pointArrays.stream().map(points -> computeSmallSum(points, scalars)).toList();
@@ -41,7 +52,8 @@ public final class MultiScalarMultiplication {
                   .computeSums(
                       pointArrays.stream()
                           .map(points -> points.slice(from, to).toSource())
-                          .toList());
+                          .toList(),
+                      isCancelled);
           synchronized (totals) {
             Arrays.setAll(totals, index -> totals[index].add(sums[index]));
           }

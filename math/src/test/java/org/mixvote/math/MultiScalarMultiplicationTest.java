@@ -1,5 +1,6 @@
 package org.mixvote.math;
 
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.mixvote.math.Oracle.assertLogarithm;
 import static org.mixvote.math.Oracle.drawSmallValues;
 import static org.mixvote.math.Oracle.drawValues;
@@ -8,6 +9,8 @@ import static org.mixvote.math.Oracle.generateValues;
 import java.math.BigInteger;
 import java.util.List;
 import java.util.Random;
+import java.util.concurrent.CancellationException;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -49,14 +52,26 @@ class MultiScalarMultiplicationTest {
 
   @Test
   void listsOfSeveralChunksMatch() {
-    int size = (1 << 20) + 3;
+    int size = (1 << 22) + 3;
     List<BigInteger> logarithms = drawSmallValues(random, 400, 200);
     int[] indexes = random.ints(size, 0, logarithms.size()).toArray();
     ScalarArray scalars =
-        Oracle.toScalars(drawValues(random, 1000, 12)).gather(random.ints(size, 0, 1000).toArray());
+        Oracle.toScalars(drawValues(random, 1000, 37)).gather(random.ints(size, 0, 1000).toArray());
     assertLogarithm(
         MultiScalarMultiplication.compute(Oracle.toPoints(logarithms).gather(indexes), scalars),
         scalars.innerProduct(Oracle.toScalars(logarithms).gather(indexes)).toBigInteger());
+  }
+
+  @Test
+  void cancellationStopsARunningSum() {
+    List<PointArray> points = List.of(Oracle.toPoints(drawSmallValues(random, 5000, 200)));
+    ScalarArray scalars = Oracle.toScalars(drawValues(random, 5000, 256));
+    AtomicInteger checkCount = new AtomicInteger();
+    assertThatThrownBy(
+            () ->
+                MultiScalarMultiplication.computeAll(
+                    points, scalars, () -> checkCount.incrementAndGet() > 1))
+        .isInstanceOf(CancellationException.class);
   }
 
   /** Uses mostly distinct points; equal, opposite and identity points; and one repeated point. */

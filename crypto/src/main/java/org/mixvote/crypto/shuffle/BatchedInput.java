@@ -1,12 +1,13 @@
 package org.mixvote.crypto.shuffle;
 
-import java.util.Queue;
+import java.util.List;
 import java.util.concurrent.CancellationException;
-import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.function.BooleanSupplier;
 import org.mixvote.common.Hash;
 import org.mixvote.crypto.elgamal.Ciphertext;
 import org.mixvote.crypto.elgamal.CiphertextList;
+import org.mixvote.crypto.records.IndexRange;
+import org.mixvote.math.MultiScalarMultiplication;
 import org.mixvote.math.Point;
 import org.mixvote.math.PointArray;
 import org.mixvote.math.ScalarArray;
@@ -21,7 +22,7 @@ public record BatchedInput(Hash seed, Point a, Ciphertext b) {
    *
    * @param u the prover's commitment, shrunk to the size of {@code input}
    * @param deferred what remains of the shuffles that led to {@code input}
-   * @throws CancellationException if {@code isCancelled} holds at the start of a segment
+   * @throws CancellationException if {@code isCancelled} holds before a sum or one of its windows
    */
   public static BatchedInput compute(
       ShuffleSession session,
@@ -30,30 +31,34 @@ public record BatchedInput(Hash seed, Point a, Ciphertext b) {
       CiphertextList input,
       DeferredSums deferred,
       BooleanSupplier isCancelled) {
-    ScalarArray exponents = session.deriveExponents(seed, input.size());
+    ScalarArray scalars = session.deriveExponents(seed, input.size());
     DeferredSums.Weighted weighted = deferred.applyWeight(() -> seed);
-    Queue<ProofSums> segmentSums = new ConcurrentLinkedQueue<>();
-    Segments.forEachSegment(
-        Segments.splitList(input.size()),
-        segment -> {
-          if (isCancelled.getAsBoolean()) {
-            throw new CancellationException("the sums for seed " + seed + " were cancelled");
-          }
-          ScalarArray e = segment.slice(exponents);
-          CiphertextList list = input.slice(segment);
-          segmentSums.add(
-              weighted
-                  .addCoefficients(segment, DeferredSums.Coefficients::ofList, e)
-                  .map(merged -> ProofSums.compute(segment.slice(u), e, list, merged))
-                  .orElseGet(() -> ProofSums.compute(segment.slice(u), list, e)));
-        });
-    ProofSums sums = segmentSums.stream().reduce(ProofSums.ZERO, ProofSums::add);
+    int deferredIndex = weighted.findFirstDeferredIndex(input.size());
+    IndexRange head = new IndexRange(0, deferredIndex);
+    IndexRange tail = new IndexRange(deferredIndex, input.size());
+    // All operands are known, so the sums are not segmented: longer ones cost less for each term.
+    List<Point> headSums =
+        sumRange(head, List.of(u, input.first(), input.second()), scalars, isCancelled);
+    Point tailOpening = sumRange(tail, List.of(u), scalars, isCancelled).getFirst();
+    weighted.addListCoefficientsInPlace(scalars);
+    List<Point> tailSums =
+        sumRange(tail, List.of(input.first(), input.second()), scalars, isCancelled);
+    // The deferred sum over the generators is left to ReplySums.
     ProofSums excess = weighted.expectedSums();
-    return new BatchedInput(
-        seed,
-        sums.opening(),
-        new Ciphertext(
-            sums.first().subtract(excess.first()), sums.second().subtract(excess.second())));
+    ProofSums sums =
+        new ProofSums(headSums.get(0), headSums.get(1), headSums.get(2))
+            .add(new ProofSums(tailOpening, tailSums.get(0), tailSums.get(1)))
+            .subtract(new ProofSums(Point.IDENTITY, excess.first(), excess.second()));
+    return new BatchedInput(seed, sums.opening(), new Ciphertext(sums.first(), sums.second()));
+  }
+
+  private static List<Point> sumRange(
+      IndexRange range, List<PointArray> lists, ScalarArray scalars, BooleanSupplier isCancelled) {
+    if (isCancelled.getAsBoolean()) {
+      throw new CancellationException("the sums over " + range + " were cancelled");
+    }
+    return MultiScalarMultiplication.computeAll(
+        lists.stream().map(range::slice).toList(), range.slice(scalars), isCancelled);
   }
 
   ProofSums toSums() {

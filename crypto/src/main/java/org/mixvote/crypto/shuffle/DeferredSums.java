@@ -43,6 +43,20 @@ public final class DeferredSums {
       return Optional.ofNullable(coefficients.get(segment))
           .map(deferred -> scalars.addScaled(weight, part.apply(deferred)));
     }
+
+    /** Returns the start of the first deferred segment, or {@code size} if there is none. */
+    int findFirstDeferredIndex(int size) {
+      return coefficients.keySet().stream().mapToInt(IndexRange::from).min().orElse(size);
+    }
+
+    /** Adds the weighted coefficients of the list to {@code scalars}, which cover all of it. */
+    void addListCoefficientsInPlace(ScalarArray scalars) {
+      coefficients.forEach(
+          (segment, deferred) -> {
+            ScalarArray target = segment.slice(scalars);
+            target.copyFrom(target.addScaled(weight, deferred.ofList()));
+          });
+    }
   }
 
   private final Map<IndexRange, Coefficients> coefficients;

@@ -2,7 +2,10 @@ package org.mixvote.math.multiplication;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.CancellationException;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.BooleanSupplier;
+import java.util.stream.IntStream;
 import org.mixvote.math.curve.JacobianPoint;
 import org.mixvote.math.curve.PackedPoints;
 import org.mixvote.math.multiplication.BucketReduction.Window;
@@ -10,13 +13,16 @@ import org.mixvote.math.parallel.WorkerPool;
 
 /** Pippenger's bucket method with signed digits, for one list of scalars. */
 public final class Pippenger {
-  private static final int MAXIMUM_WINDOW_BITS = 17;
+  private static final int MAXIMUM_WINDOW_BITS = 19;
 
   /** The cost of a bucket, in additions: two to reduce it, less one saved, plus its movement. */
   private static final double BUCKET_COST = 2;
 
   /** The windows of a short list are processed together until they have this many digits. */
   private static final int DIGITS_PER_GROUP = 1 << 15;
+
+  /** Bounds the buffers: threads share the windows of a longer list instead of taking one each. */
+  private static final long DIGITS_PER_THREAD = 1 << 20;
 
   private static final int RECODING_BLOCK_SIZE = 1 << 14;
   private static final int DIGIT_BLOCK_SIZE = 1 << 11;
@@ -45,23 +51,16 @@ public final class Pippenger {
   }
 
   /** Returns the sum of products for each source; the sources share the sorting of the digits. */
-  public JacobianPoint[] computeSums(List<PointSource> sources) {
+  public JacobianPoint[] computeSums(List<PointSource> sources, BooleanSupplier isCancelled) {
     List<Window> windows = chooseWindows();
     long[][] sumsByBit = new long[sources.size()][PackedPoints.getOffset(bitCount)];
-    WorkerPool.forEachBlock(
+    forEachGroup(
         windows.size(),
-        Math.ceilDiv(DIGITS_PER_GROUP, termCount),
         (from, to) -> {
-          List<Window> group = windows.subList(from, to);
-          BucketBuffers buffers = BucketBuffers.acquire(group.size() * termCount);
-          SegmentedSum plan = sortIntoBuckets(group, buffers);
-          for (int index = 0; index < sources.size(); index++) {
-            BucketReduction.reduceBuckets(
-                group,
-                plan.computeSums(sources.get(index), buffers::clearBuckets),
-                sumsByBit[index]);
+          if (isCancelled.getAsBoolean()) {
+            throw new CancellationException("the sum of " + termCount + " terms was cancelled");
           }
-          buffers.release();
+          sumGroup(windows.subList(from, to), sources, sumsByBit);
         });
     JacobianPoint[] sums = new JacobianPoint[sources.size()];
     for (int index = 0; index < sums.length; index++) {
@@ -71,6 +70,30 @@ public final class Pippenger {
       }
     }
     return sums;
+  }
+
+  private void forEachGroup(int windowCount, WorkerPool.BlockAction action) {
+    if (termCount <= DIGITS_PER_THREAD) {
+      WorkerPool.forEachBlock(windowCount, Math.ceilDiv(DIGITS_PER_GROUP, termCount), action);
+      return;
+    }
+    AtomicInteger nextWindow = new AtomicInteger();
+    WorkerPool.forEachIndex(
+        (int) Math.ceilDiv(WorkerPool.getThreadCount() * DIGITS_PER_THREAD, termCount),
+        _ ->
+            IntStream.generate(nextWindow::getAndIncrement)
+                .takeWhile(window -> window < windowCount)
+                .forEach(window -> action.run(window, window + 1)));
+  }
+
+  private void sumGroup(List<Window> group, List<PointSource> sources, long[][] sumsByBit) {
+    BucketBuffers buffers = BucketBuffers.acquire(group.size() * termCount);
+    SegmentedSum plan = sortIntoBuckets(group, buffers);
+    for (int index = 0; index < sources.size(); index++) {
+      BucketReduction.reduceBuckets(
+          group, plan.computeSums(sources.get(index), buffers::clearBuckets), sumsByBit[index]);
+    }
+    buffers.release();
   }
 
   /** Divides the bits evenly among the number of windows that needs the fewest additions. */
