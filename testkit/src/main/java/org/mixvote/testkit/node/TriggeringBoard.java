@@ -50,7 +50,7 @@ final class TriggeringBoard extends ForwardingBoard {
             .ifPresent(lease -> reportStart(Operation.SHUFFLE, lease.attempt()));
       }
       case DECRYPTION -> reportStart(Operation.DECRYPTION_SHARE, 1);
-      case AWAITING_OPENING, VOTING, FINISHED -> {}
+      case AWAITING_OPENING, VOTING, FINISHED, SUSPENDED, EMBARGOED -> {}
     }
     return view;
   }
