@@ -1,6 +1,7 @@
 package org.mixvote.trustee.pipeline;
 
 import java.io.DataInputStream;
+import java.io.FileOutputStream;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.nio.ByteBuffer;
@@ -79,10 +80,14 @@ final class DiskPointCache implements PointCache {
     }
   }
 
-  /** Writes in place and without fsync, because the checksum exposes an incomplete file. */
+  /**
+   * Writes in place, because the checksum exposes an incomplete file. The fsync spares a trustee
+   * from verifying every commitment again after a power loss.
+   */
   private static void writePoints(Path file, byte[] header, PointArray points) throws IOException {
     CRC32C checksum = new CRC32C();
-    try (OutputStream output = new CheckedOutputStream(Files.newOutputStream(file), checksum)) {
+    try (FileOutputStream stream = new FileOutputStream(file.toFile())) {
+      OutputStream output = new CheckedOutputStream(stream, checksum);
       output.write(header);
       for (IndexRange batch : IndexRange.splitIntoBatches(points.size())) {
         byte[] bytes = new byte[batch.size() * POINT_SIZE];
@@ -90,6 +95,7 @@ final class DiskPointCache implements PointCache {
         output.write(bytes);
       }
       output.write(ByteBuffer.allocate(Integer.BYTES).putInt((int) checksum.getValue()).array());
+      stream.getFD().sync();
     } catch (IOException exception) {
       // On a full disk, the node's other files need the space more.
       Files.deleteIfExists(file);
