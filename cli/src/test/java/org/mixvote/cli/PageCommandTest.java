@@ -31,6 +31,10 @@ class PageCommandTest {
         Map.of(
             "/vote/",
             PAGE,
+            "/any/",
+            PAGE,
+            "/any/election.json",
+            "{\"format_version\": 1, \"replicas\": []}",
             "/bare/",
             PAGE,
             "/vote/election.json",
@@ -73,6 +77,12 @@ class PageCommandTest {
   void hostWithoutAnElectionMatchesNoElectionId() throws IOException {
     assertThat(verifyPage("/bare/", "").assertSuccess().output()).contains("no election.json");
     verifyPage("/bare/", " --election-id " + SERVED_ID).assertFailure(1, "no election.json");
+  }
+
+  @Test
+  void hostMayLeaveTheElectionIdToTheLetters() throws IOException {
+    verifyPage("/any/", "").assertSuccess();
+    verifyPage("/any/", " --election-id " + SERVED_ID).assertFailure(1, "with an election_id");
   }
 
   private CommandResult verifyPage(String path, String options) throws IOException {

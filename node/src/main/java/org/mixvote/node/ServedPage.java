@@ -6,6 +6,7 @@ import java.net.URI;
 import java.time.Duration;
 import java.util.Optional;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 import org.mixvote.common.Hash;
 import org.mixvote.common.MalformedDataException;
 import org.mixvote.common.VerificationException;
@@ -19,7 +20,7 @@ import org.mixvote.transport.http.HttpStatusException;
 /**
  * What a host gives to a voter's browser.
  *
- * @param electionId from the {@code election.json} beside the page, if there is one
+ * @param electionId from the {@code election.json} beside the page, if that names one
  */
 public record ServedPage(Hash pageHash, Optional<Hash> electionId) {
   private static final Duration TIMEOUT = Duration.ofSeconds(30);
@@ -27,7 +28,7 @@ public record ServedPage(Hash pageHash, Optional<Hash> electionId) {
   /** Object stores answer 403 for an absent file. */
   private static final Set<Integer> ABSENCE_STATUS_CODES = Set.of(403, 404);
 
-  private record HostConfiguration(Hash electionId) {}
+  private record HostConfiguration(@Nullable Hash electionId) {}
 
   public static ServedPage fetchPage(URI pageUrl) throws IOException {
     String path = pageUrl.getRawPath().isEmpty() ? "/" : pageUrl.getRawPath();
@@ -60,14 +61,14 @@ public record ServedPage(Hash pageHash, Optional<Hash> electionId) {
   }
 
   public String describeElection() {
-    return electionId.map(id -> "election " + id).orElse("no election.json");
+    return electionId.map(id -> "election " + id).orElse("no election.json with an election_id");
   }
 
   private static Optional<Hash> fetchElectionId(HttpEndpoint host, String pagePath)
       throws IOException {
     String path = pagePath.substring(0, pagePath.lastIndexOf('/')) + "/election.json";
     try {
-      return Optional.of(
+      return Optional.ofNullable(
           Json.decodeIgnoringUnknownKeys(fetchFile(host, path), HostConfiguration.class)
               .electionId());
     } catch (HttpStatusException | MalformedDataException failure) {
