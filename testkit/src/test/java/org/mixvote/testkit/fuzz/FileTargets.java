@@ -216,7 +216,7 @@ record FileTargets(Path directory) {
   }
 
   private FuzzTarget createPointCacheTarget() throws IOException {
-    Class<?> type = Samples.loadClass("election.verification.DiskPointCache");
+    Class<?> type = Samples.loadClass("trustee.pipeline.DiskPointCache");
     PointCache cache =
         (PointCache) Samples.tryConstructing(type, directory.resolve("cache")).orElseThrow();
     FileAction load =
