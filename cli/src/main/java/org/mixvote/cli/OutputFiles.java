@@ -4,13 +4,17 @@ import java.io.IOException;
 import java.nio.file.AccessDeniedException;
 import java.nio.file.FileAlreadyExistsException;
 import java.nio.file.Files;
+import java.nio.file.LinkOption;
 import java.nio.file.Path;
 import java.util.HashSet;
 import java.util.Objects;
 import java.util.Set;
 import org.mixvote.common.DurableFiles;
 
-/** Checks a command's output paths before it does any work, so that it overwrites nothing. */
+/**
+ * Checks a command's output paths before it does any work. A path can be taken later, so the
+ * command writes with {@link DurableFiles#createFile}.
+ */
 public final class OutputFiles {
   private OutputFiles() {}
 
@@ -22,7 +26,7 @@ public final class OutputFiles {
       if (!distinctFiles.add(absoluteFile.normalize())) {
         throw new UsageException(file + " is named for two different outputs");
       }
-      if (Files.exists(file)) {
+      if (Files.exists(file, LinkOption.NOFOLLOW_LINKS)) {
         throw new FileAlreadyExistsException(file.toString());
       }
       Path directory = Objects.requireNonNull(absoluteFile.getParent());

@@ -11,6 +11,7 @@ import java.io.OutputStream;
 import java.nio.channels.Channels;
 import java.nio.channels.FileChannel;
 import java.nio.file.DirectoryStream;
+import java.nio.file.FileSystemException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.FileAttribute;
@@ -64,19 +65,53 @@ public final class DurableFiles {
   }
 
   /**
-   * Creates {@code file} with owner-only permissions.
+   * Creates {@code file}. Of concurrent calls for one path, in any processes, at most one succeeds.
    *
-   * @throws java.nio.file.FileAlreadyExistsException if it exists: a secret is never overwritten
+   * @throws java.nio.file.FileAlreadyExistsException if it exists
    */
+  public static void createFile(Path file, byte[] bytes) throws IOException {
+    createFile(file, output -> output.write(bytes));
+  }
+
+  /** Like {@link #createFile(Path, byte[])}, with streamed content. */
+  public static void createFile(Path file, Content content) throws IOException {
+    createExclusively(file, content);
+  }
+
+  /** Like {@link #createFile(Path, byte[])}, with owner-only permissions. */
   public static void createSecretFile(Path file, Content content) throws IOException {
+    createExclusively(file, content, OWNER_ONLY);
+  }
+
+  private static void createExclusively(Path file, Content content, FileAttribute<?>... attributes)
+      throws IOException {
     Path temporaryFile = chooseTemporaryPath(file);
     try {
-      writeAndSync(temporaryFile, content, OWNER_ONLY);
-      Files.move(temporaryFile, file);
+      writeAndSync(temporaryFile, content, attributes);
+      try {
+        // Unlike a rename, a link fails atomically if its name exists.
+        Files.createLink(file, temporaryFile);
+      } catch (FileSystemException | UnsupportedOperationException _) {
+        moveExclusively(temporaryFile, file);
+      }
     } finally {
       Files.deleteIfExists(temporaryFile);
     }
     syncDirectory(getParent(file));
+  }
+
+  /**
+   * For file systems without hard links, such as FAT: reserves {@code target} as an empty file,
+   * which a crash can leave behind, and then replaces it.
+   */
+  static void moveExclusively(Path source, Path target) throws IOException {
+    Files.createFile(target);
+    try {
+      Files.move(source, target, ATOMIC_MOVE);
+    } catch (IOException exception) {
+      Files.deleteIfExists(target);
+      throw exception;
+    }
   }
 
   /** Deletes what interrupted writes of {@code file} have left beside it. */

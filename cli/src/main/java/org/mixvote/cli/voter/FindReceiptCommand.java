@@ -73,7 +73,7 @@ final class FindReceiptCommand implements Callable<Integer> {
 
   private void reportBallot(BallotReceipt receipt, PollState polls) throws IOException {
     if (receiptFile != null) {
-      DurableFiles.writeFile(receiptFile, receipt.toBytes());
+      DurableFiles.createFile(receiptFile, receipt.toBytes());
     }
     ReceiptStatus status = ReceiptChecker.getCurrentBallotStatus(polls);
     FoundBallot ballot =

@@ -1,6 +1,9 @@
 package org.mixvote.cli.voter;
 
 import java.io.IOException;
+import java.nio.file.FileAlreadyExistsException;
+import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.util.Arrays;
 import org.mixvote.common.ByteReader;
@@ -16,15 +19,38 @@ import org.mixvote.election.json.DocumentFiles;
  * same bytes. It contains neither a code nor a readable answer.
  */
 record PendingBallotFile(Path file, Hash electionId, int rollIndex) {
+  /** Creates the file, which reserves its receipt's path against other runs. */
   void writeBallot(Ballot ballot) throws IOException {
-    ByteWriter writer = startFile();
-    ballot.encode(writer);
-    DurableFiles.writeFile(file, writer.toBytes());
+    try {
+      DurableFiles.createFile(file, encodeBallot(ballot));
+    } catch (FileAlreadyExistsException _) {
+      throw new FileAlreadyExistsException(
+          file.toString(),
+          null,
+          "another run of 'mixvote vote' uses this receipt file, so this ballot was not sent");
+    }
+  }
+
+  /** Deletes the file, unless another run has deleted it or stored another ballot in it. */
+  void deleteBallot(Ballot ballot) throws IOException {
+    try {
+      if (Arrays.equals(Files.readAllBytes(file), encodeBallot(ballot))) {
+        Files.delete(file);
+      }
+    } catch (NoSuchFileException _) {
+      // A concurrent resend of the same ballot finished first.
+    }
   }
 
   Ballot readBallot() throws IOException {
     return DocumentFiles.readDocument(
         file, bytes -> ByteReader.decodeFully(bytes, this::decodeBallot));
+  }
+
+  private byte[] encodeBallot(Ballot ballot) {
+    ByteWriter writer = startFile();
+    ballot.encode(writer);
+    return writer.toBytes();
   }
 
   private Ballot decodeBallot(ByteReader reader) {

@@ -44,6 +44,11 @@ public final class ReceiptCommand {
       long logIndex,
       @Nullable String evidenceFile) {}
 
+  static BallotReceipt readReceipt(Path file, Manifest manifest) throws IOException {
+    return ReceiptFiles.readReceipt(
+        file, "a ballot receipt", bytes -> BallotReceipt.parse(bytes, manifest));
+  }
+
   @Command(name = "check", description = "Find out whether a ballot is saved, replaced or counted.")
   static final class Check implements Callable<Integer> {
     @Parameters(paramLabel = "RECEIPT", description = "A receipt file or a tracking code.")
@@ -90,8 +95,7 @@ public final class ReceiptCommand {
     private BallotReceipt loadReceipt(BallotLookup lookup) throws IOException {
       Path file = Path.of(receiptArgument);
       if (Files.exists(file)) {
-        return ReceiptFiles.readReceipt(
-            file, "a ballot receipt", bytes -> BallotReceipt.parse(bytes, lookup.getManifest()));
+        return readReceipt(file, lookup.getManifest());
       }
       TrackingCode code;
       try {

@@ -1,8 +1,11 @@
 package org.mixvote.cli.voter;
 
 import java.io.IOException;
+import java.nio.file.FileAlreadyExistsException;
 import java.nio.file.Files;
+import java.nio.file.LinkOption;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -10,16 +13,24 @@ import java.util.Set;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
 import org.mixvote.cli.BoardOptions;
+import org.mixvote.cli.ErrorReporter;
 import org.mixvote.cli.ExitStatus;
 import org.mixvote.cli.OutputFiles;
 import org.mixvote.cli.OutputOptions;
+import org.mixvote.client.receipt.ReceiptCheck;
+import org.mixvote.client.receipt.ReceiptStatus;
+import org.mixvote.client.receipt.ReplicaLookup;
 import org.mixvote.client.voting.BallotReceipt;
 import org.mixvote.client.voting.CastOutcome;
 import org.mixvote.client.voting.VoterClient;
 import org.mixvote.client.voting.VoterSession;
 import org.mixvote.common.DurableFiles;
+import org.mixvote.common.Hash;
+import org.mixvote.common.MalformedDataException;
 import org.mixvote.common.VerificationException;
+import org.mixvote.crypto.ballot.Ballot;
 import org.mixvote.crypto.ballot.BallotOpening;
+import org.mixvote.election.entry.BallotEntry;
 import org.mixvote.election.manifest.Manifest;
 import org.mixvote.transport.Futures;
 import picocli.CommandLine.Command;
@@ -35,6 +46,8 @@ import picocli.CommandLine.Option;
     })
 public final class VoteCommand implements Callable<Integer> {
   private static final String FIND_ADVICE = "'mixvote receipt find' shows which ballot is current.";
+
+  private record Cast(Ballot ballot, CastOutcome outcome) {}
 
   @Mixin BoardOptions board;
 
@@ -68,32 +81,52 @@ public final class VoteCommand implements Callable<Integer> {
         (manifest, client) -> {
           PendingBallotFile pending =
               new PendingBallotFile(pendingFile, manifest.getElectionId(), rollIndex);
-          CastOutcome outcome =
-              isResend
-                  ? Futures.await(client.castBallot(pending.readBallot(), board.getTimeout()))
-                  : castNewBallot(manifest, client, pending);
+          Cast cast = isResend ? resendBallot(client, pending) : castNewBallot(client, pending);
+          boolean isReplaced = false;
+          if (cast.outcome() instanceof CastOutcome.Saved(BallotReceipt receipt)) {
+            saveReceipt(manifest, receipt);
+            isReplaced = isResend && isReplaced(client, receipt);
+          }
+          if (!(cast.outcome() instanceof CastOutcome.Unconfirmed)) {
+            pending.deleteBallot(cast.ballot());
+          }
           String fingerprint =
               BallotOpening.computeFingerprint(
-                  manifest.getElectionId(), pending.readBallot().getCiphertextBytes());
-          if (outcome instanceof CastOutcome.Saved saved) {
-            DurableFiles.writeFile(receiptFile, saved.receipt().toBytes());
-          }
-          if (!(outcome instanceof CastOutcome.Unconfirmed)) {
-            Files.deleteIfExists(pendingFile);
-          }
-          printOutcome(outcome, isResend, fingerprint);
-          return ExitStatus.of(outcome instanceof CastOutcome.Saved);
+                  manifest.getElectionId(), cast.ballot().getCiphertextBytes());
+          printOutcome(cast.outcome(), isResend, isReplaced, fingerprint);
+          return ExitStatus.of(cast.outcome() instanceof CastOutcome.Saved && !isReplaced);
         });
   }
 
-  private CastOutcome castNewBallot(
-      Manifest manifest, VoterClient client, PendingBallotFile pending) throws IOException {
-    VoterInput input = new VoterInput(manifest, LineInput.openSystemInput());
+  private Cast resendBallot(VoterClient client, PendingBallotFile pending) throws IOException {
+    Ballot ballot = pending.readBallot();
+    if (Files.exists(receiptFile, LinkOption.NOFOLLOW_LINKS)
+        && !hasReceipt(client.getManifest(), new BallotEntry(ballot).computeHash())) {
+      throw new FileAlreadyExistsException(
+          receiptFile.toString(),
+          null,
+          "already exists, and is not overwritten. It is not the receipt of the ballot in %s; to resend that ballot, rename %s first"
+              .formatted(pending.file(), receiptFile));
+    }
+    return new Cast(ballot, Futures.await(client.castBallot(ballot, board.getTimeout())));
+  }
+
+  private Cast castNewBallot(VoterClient client, PendingBallotFile pending) throws IOException {
+    VoterInput input = new VoterInput(client.getManifest(), LineInput.openSystemInput());
     VoterSession session = credential.openSession(client, input);
     List<Integer> answers =
         input.readAnswers(Objects.requireNonNullElse(givenAnswers, List.of()), ballotText);
     try {
-      return session.castVote(answers, board.getTimeout(), pending::writeBallot);
+      List<Ballot> sentBallots = new ArrayList<>();
+      CastOutcome outcome =
+          session.castVote(
+              answers,
+              board.getTimeout(),
+              ballot -> {
+                reserveReceiptFile(pending, ballot);
+                sentBallots.add(ballot);
+              });
+      return new Cast(sentBallots.getLast(), outcome);
     } catch (VerificationException refusal) {
       if (Set.of("voter.polls_closed", "voter.already_voted").contains(refusal.getCheckName())) {
         output.printProgress(FIND_ADVICE);
@@ -102,19 +135,88 @@ public final class VoteCommand implements Callable<Integer> {
     }
   }
 
-  private void printOutcome(CastOutcome outcome, boolean isResend, String fingerprint) {
+  /**
+   * Another run may have finished during the input. It writes its receipt before it deletes its
+   * pending file.
+   */
+  private void reserveReceiptFile(PendingBallotFile pending, Ballot ballot) throws IOException {
+    pending.writeBallot(ballot);
+    if (Files.exists(receiptFile, LinkOption.NOFOLLOW_LINKS)) {
+      pending.deleteBallot(ballot);
+      throw new FileAlreadyExistsException(
+          receiptFile.toString(),
+          null,
+          "already exists, and is not overwritten, so this ballot was not sent");
+    }
+  }
+
+  /** An interrupted or concurrent run may have written the same ballot's receipt. */
+  private void saveReceipt(Manifest manifest, BallotReceipt receipt) throws IOException {
+    try {
+      DurableFiles.createFile(receiptFile, receipt.toBytes());
+    } catch (IOException failure) {
+      if (!hasReceipt(manifest, receipt.getBallotHash())) {
+        throw createLoggedBallotFailure(receipt, "its receipt could not be written", failure);
+      }
+    }
+  }
+
+  private boolean hasReceipt(Manifest manifest, Hash ballotHash) {
+    try {
+      return ReceiptCommand.readReceipt(receiptFile, manifest).getBallotHash().equals(ballotHash);
+    } catch (IOException | MalformedDataException | VerificationException _) {
+      return false;
+    }
+  }
+
+  /**
+   * The board answers a resend with the ballot's receipt even if a later ballot has replaced it.
+   */
+  private boolean isReplaced(VoterClient client, BallotReceipt receipt) throws IOException {
+    ReceiptCheck check;
+    try {
+      check = new ReplicaLookup(client, board.getTimeout()).checkReceipt(receipt);
+    } catch (IOException failure) {
+      throw createLoggedBallotFailure(
+          receipt, "the board did not confirm that it is still the current one", failure);
+    }
+    if (check.status() == ReceiptStatus.CONTRADICTED) {
+      String evidenceFile =
+          check.evidence().isPresent() ? board.saveEvidence(check.evidence().get()) : null;
+      throw new VerificationException(
+          "receipt.contradicted",
+          "ballot %s %s"
+              .formatted(
+                  receipt.getTrackingCode(),
+                  ReceiptCommand.Check.describeStatus(check.status(), evidenceFile)));
+    }
+    return check.status() == ReceiptStatus.REPLACED;
+  }
+
+  private static IOException createLoggedBallotFailure(
+      BallotReceipt receipt, String problem, IOException cause) {
+    return new IOException(
+        "the ballot is logged with the tracking code %s and the fingerprint %s, but %s (%s). Run the same command again; it casts no second ballot"
+            .formatted(
+                receipt.getTrackingCode(),
+                receipt.computeFingerprint(),
+                problem,
+                ErrorReporter.describeFailure(cause)),
+        cause);
+  }
+
+  private void printOutcome(
+      CastOutcome outcome, boolean isResend, boolean isReplaced, String fingerprint) {
     String prefix =
         isResend
-            ? "Resent the pending ballot of an earlier run, with the answers given then.\nIf you have voted since, "
-                + FIND_ADVICE
-                + "\n"
+            ? "Resent the pending ballot of an earlier run, with the answers given then.\n"
             : "";
     switch (outcome) {
       case CastOutcome.Saved(BallotReceipt receipt) ->
           output.printResult(
               Map.of(
                   "status",
-                  "saved",
+                  isReplaced ? "replaced" : "saved",
                   "resent",
                   isResend,
                   "tracking_code",
@@ -123,8 +225,15 @@ public final class VoteCommand implements Callable<Integer> {
                   fingerprint,
                   "log_index",
                   receipt.getLogIndex()),
-              "%sYour ballot is saved.\nTracking code: %s\nBallot fingerprint: %s\nReceipt: %s"
-                  .formatted(prefix, receipt.getTrackingCode(), fingerprint, receiptFile));
+              "%s%s\nTracking code: %s\nBallot fingerprint: %s\nReceipt: %s"
+                  .formatted(
+                      prefix,
+                      isReplaced
+                          ? "A later ballot has replaced it, so it does not count. " + FIND_ADVICE
+                          : "Your ballot is saved.",
+                      receipt.getTrackingCode(),
+                      fingerprint,
+                      receiptFile));
       case CastOutcome.Refused(String code, String message) ->
           output.printResult(
               Map.of("status", "refused", "resent", isResend, "code", code, "message", message),
