@@ -3,6 +3,7 @@ package org.mixvote.administration.result;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -19,6 +20,8 @@ import org.mixvote.common.VerificationException;
 import org.mixvote.election.json.Constraints;
 import org.mixvote.election.json.DocumentFiles;
 import org.mixvote.election.json.Json;
+import org.mixvote.election.manifest.Manifest;
+import org.mixvote.election.verification.Misconduct;
 import org.mixvote.tlog.LogIdentity;
 import org.mixvote.tlog.checkpoint.CertifiedCheckpoint;
 
@@ -27,7 +30,7 @@ public final class PublishedResult {
   private static final String CHECK_NAME = "published";
   private static final String VERSION_KEY = "format_version";
 
-  /** Version 1 also has a checkpoint, and misconduct in an earlier wording. */
+  /** The keys that version 1 shares with the current one. */
   private static final List<String> VERSION_1_KEYS =
       List.of(
           "election_id",
@@ -42,6 +45,9 @@ public final class PublishedResult {
           "replaced_ballot_count",
           "questions",
           "shuffle_count");
+
+  /** The rules whose findings the exporter of version 1 did not list. */
+  private static final Set<String> LATER_RULES = Set.of("dkg.share");
 
   private final Path file;
   private final ObjectNode document;
@@ -60,25 +66,24 @@ public final class PublishedResult {
 
   /** Compares this file with the export of {@code election}, which was read from {@code source}. */
   public AuditCheck compareWithBoard(AuditedElection election, BoardReader source) {
-    ObjectNode published = document.deepCopy();
     ObjectNode audited = Json.decode(Json.encode(ResultDocument.from(election)), ObjectNode.class);
+    boolean isVersion1 = document.path(VERSION_KEY).intValue() == 1 && hasVersion1Export(election);
     try {
-      if (document.path(VERSION_KEY).intValue() == 1) {
-        LogIdentity identity = election.manifest().getLogIdentity();
-        CertifiedCheckpoint checkpoint =
-            CertifiedCheckpoint.parseNote(
-                identity, document.path("checkpoint").asText().getBytes(UTF_8));
-        checkpoint.verify(identity);
-        TiledLog.open(source, election.checkpoint()).requirePrefix(checkpoint);
-        published.retain(VERSION_1_KEYS);
-        audited.retain(VERSION_1_KEYS);
+      if (isVersion1) {
+        convertToVersion1(audited, election, source);
       }
-      List<String> differences = listDifferences("$", published, audited);
+      List<String> differences = listDifferences("$", document, audited);
       if (!differences.isEmpty()) {
         throw new VerificationException(
             "result.published", "in %s, %s".formatted(file, String.join("; ", differences)));
       }
-      return AuditCheck.ofSuccess(CHECK_NAME, file + " agrees with the board");
+      return AuditCheck.ofSuccess(
+          CHECK_NAME,
+          file
+              + " agrees with the board"
+              + (isVersion1 && !audited.path("misconduct").isEmpty()
+                  ? "; of its misconduct, authors and log entries are compared, but not the explanations"
+                  : ""));
     } catch (MalformedDataException failure) {
       return AuditCheck.ofFailure(
           CHECK_NAME,
@@ -86,6 +91,71 @@ public final class PublishedResult {
     } catch (IOException | VerificationException failure) {
       return AuditCheck.ofFailure(CHECK_NAME, failure);
     }
+  }
+
+  /**
+   * Its exporter read only manifests of version 1, which have no rule settings, and needed a tally.
+   */
+  private static boolean hasVersion1Export(AuditedElection election) {
+    return election.manifest().getRuleSettings().isEmpty()
+        && election.outcomeTranscript().tally().isPresent();
+  }
+
+  /** Turns {@code audited} into the export of version 1 at the published file's checkpoint. */
+  private void convertToVersion1(ObjectNode audited, AuditedElection election, BoardReader source)
+      throws IOException {
+    Manifest manifest = election.manifest();
+    LogIdentity identity = manifest.getLogIdentity();
+    CertifiedCheckpoint checkpoint =
+        CertifiedCheckpoint.parseNote(
+            identity, document.path("checkpoint").asText().getBytes(UTF_8));
+    checkpoint.verify(identity);
+    TiledLog.open(source, election.checkpoint()).requirePrefix(checkpoint);
+    if (checkpoint.getSize() < election.outcomeSnapshot().logSize()) {
+      throw new VerificationException(
+          "result.published",
+          "in %s, $.checkpoint has %s entries, but the result needs %s"
+              .formatted(file, checkpoint.getSize(), election.outcomeSnapshot().logSize()));
+    }
+    audited.retain(VERSION_1_KEYS);
+    audited.put(VERSION_KEY, 1).put("checkpoint", new String(checkpoint.toNote(identity), UTF_8));
+    ArrayNode signers = audited.putArray("checkpoint_signers");
+    checkpoint
+        .signatures()
+        .forEach(
+            signature -> signers.add(manifest.getReplicas().get(signature.replicaIndex()).name()));
+    listVersion1Misconduct(election).forEach(audited.putArray("misconduct")::add);
+  }
+
+  /**
+   * Returns the published findings that the audit confirms, and those up to the outcome that the
+   * file omits. Version 1 has another order and wording, and may include accusations after the
+   * outcome.
+   */
+  private List<String> listVersion1Misconduct(AuditedElection election) {
+    Manifest manifest = election.manifest();
+    List<String> findings = new ArrayList<>();
+    for (JsonNode finding : document.path("misconduct")) {
+      if (election.transcript().misconduct().stream()
+          .anyMatch(proven -> finding.asText().startsWith(formatSubject(manifest, proven)))) {
+        findings.add(finding.asText());
+      }
+    }
+    for (Misconduct proven : election.outcomeTranscript().misconduct()) {
+      String subject = formatSubject(manifest, proven);
+      if (!LATER_RULES.contains(proven.checkName())
+          && findings.stream().noneMatch(finding -> finding.startsWith(subject))) {
+        findings.add(subject + proven.checkName());
+      }
+    }
+    return findings;
+  }
+
+  /** Returns the start of a finding in version 1. */
+  private static String formatSubject(Manifest manifest, Misconduct finding) {
+    return "%s (%s): log entry %s: "
+        .formatted(
+            finding.trustee(), manifest.getIdentity(finding.trustee()).name(), finding.logIndex());
   }
 
   private static List<String> listDifferences(String path, JsonNode published, JsonNode audited) {
