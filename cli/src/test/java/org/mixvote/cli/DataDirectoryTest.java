@@ -13,9 +13,11 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.mixvote.board.environment.DiskStatus;
 import org.mixvote.board.storage.RocksBoardStore;
 import org.mixvote.board.storage.StoreOwner;
+import org.mixvote.common.Directories;
 import org.mixvote.common.Hash;
 import org.mixvote.election.participant.AddressBook;
 import org.mixvote.election.participant.TrusteeId;
@@ -153,6 +155,73 @@ class DataDirectoryTest {
     assertThat(readDiskStatus(data)).isEqualTo(DiskStatus.GENESIS);
     assertThat(readDiskStatus(restored)).isEqualTo(DiskStatus.STALE);
     assertThat(readDiskStatus(backup)).isEqualTo(DiskStatus.STALE);
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "pinned/node.json~",
+        "pinned/.node.json.swp",
+        "pinned/secret.key",
+        "blobs/.DS_Store",
+        "blobs/ab/0 (copy)\n\\"
+      })
+  void foreignFileIsNotBackedUp(String path) throws IOException {
+    files.initializeNode(REPLICA, data, "").assertSuccess();
+    Files.createDirectories(data.resolve(path).getParent());
+    Files.writeString(data.resolve(path), "foreign");
+    runCommand("backup --data-directory ? --output-directory ?", data, backup).assertSuccess();
+    restoreBackup().assertSuccess();
+    assertThat(backup.resolve(path)).doesNotExist();
+  }
+
+  /** Earlier releases listed every file of the data directory under its unescaped name. */
+  @ParameterizedTest
+  @ValueSource(
+      strings = {"pinned/#node.json#", "pinned/.a b/..c", "pinned/a\nb\\c", "1/2/3/4/5/6/7/8/9/a"})
+  void backupWithAForeignFileRestores(String path) throws IOException {
+    files.initializeNode(MIXER, data, "").assertSuccess();
+    runCommand("backup --data-directory ? --output-directory ?", data, backup).assertSuccess();
+    Files.createDirectories(backup.resolve(path).getParent());
+    Files.writeString(backup.resolve(path), "foreign");
+    Path summary = backup.resolve("backup.json");
+    Files.writeString(
+        summary, Files.readString(summary).replaceFirst("(file_count\" *: *)2", "$13"));
+    StringBuilder checksums = new StringBuilder();
+    for (Path file : Directories.listFiles(backup)) {
+      if (!file.endsWith("SHA256SUMS")) {
+        checksums.append(
+            Hash.compute(Files.readAllBytes(file)).toHex() + "  " + backup.relativize(file) + "\n");
+      }
+    }
+    Files.writeString(backup.resolve("SHA256SUMS"), checksums);
+
+    restoreBackup().assertSuccess();
+    assertThat(restored.resolve(path)).hasContent("foreign");
+  }
+
+  @Test
+  void backupKeepsAPendingPostponement() throws IOException {
+    files.initializeNode(REPLICA, data, "").assertSuccess();
+    Files.writeString(Files.createDirectory(data.resolve("postponements")).resolve("0"), "entry");
+    runCommand("backup --data-directory ? --output-directory ?", data, backup).assertSuccess();
+    restoreBackup().assertSuccess();
+    assertThat(restored.resolve("postponements/0")).hasContent("entry");
+  }
+
+  @Test
+  void damagedPinnedFileIsNotBackedUp() throws IOException {
+    TestElection other = new TestElection(4, 1, 11);
+    files.initializeNode(REPLICA, data, "").assertSuccess();
+    other.getRoll().write(data.resolve("pinned/roll.bin"));
+    runCommand("backup --data-directory ? --output-directory ?", data, backup)
+        .assertFailure(1, "is not the roll");
+
+    Path mixerData = directory.resolve("mixer-data");
+    files.initializeNode(MIXER, mixerData, "").assertSuccess();
+    other.getManifest().write(mixerData.resolve("pinned/manifest.json"));
+    runCommand("backup --data-directory ? --output-directory ?", mixerData, backup)
+        .assertFailure(1, "manifest.election_id");
   }
 
   @Test

@@ -1,9 +1,13 @@
 package org.mixvote.replica;
 
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Optional;
 import java.util.TreeMap;
@@ -33,7 +37,7 @@ import org.slf4j.LoggerFactory;
  * Keeps signed postponements on disk and submits them until the board has decided on them, so that
  * one submitted during an outage takes effect afterwards, even if this replica restarts.
  */
-final class PendingPostponements implements AutoCloseable {
+public final class PendingPostponements implements AutoCloseable {
   private static final Logger LOGGER = LoggerFactory.getLogger(PendingPostponements.class);
   private static final long SUBMISSION_INTERVAL_MS = 250;
 
@@ -49,6 +53,11 @@ final class PendingPostponements implements AutoCloseable {
   /** For each sequence number, the entry with the latest closing time. */
   private final NavigableMap<Integer, RescheduleEntry> entries = new TreeMap<>();
 
+  /** The content of each file that this process has written. */
+  private final Map<Path, Reschedule> storedReschedules = new HashMap<>();
+
+  private final List<Path> unreadFiles = new ArrayList<>();
+
   private CompletableFuture<?> submission = CompletableFuture.completedFuture(null);
 
   private PendingPostponements(Path directory, Board board, ElectionState state) {
@@ -57,12 +66,21 @@ final class PendingPostponements implements AutoCloseable {
     this.state = state;
   }
 
+  public static Path getDirectory(Path dataDirectory) {
+    return dataDirectory.resolve("postponements");
+  }
+
   static PendingPostponements start(Path dataDirectory, Board board, ElectionState state)
       throws IOException {
     PendingPostponements pending =
-        new PendingPostponements(dataDirectory.resolve("postponements"), board, state);
+        new PendingPostponements(getDirectory(dataDirectory), board, state);
     if (Files.isDirectory(pending.directory)) {
-      Directories.listFiles(pending.directory).forEach(pending::loadEntry);
+      for (Path file : Directories.listFiles(pending.directory)) {
+        if (!pending.loadEntry(file)) {
+          LOGGER.warn("cannot read the pending postponement {} yet", file);
+          pending.unreadFiles.add(file);
+        }
+      }
     }
     var _ =
         pending.executor.scheduleWithFixedDelay(
@@ -96,31 +114,36 @@ final class PendingPostponements implements AutoCloseable {
     executor.close();
   }
 
-  private void loadEntry(Path file) {
+  /** Returns whether {@code file} needs no further attempt. */
+  private boolean loadEntry(Path file) {
     try {
       verifyEntry(Files.readAllBytes(file)).ifPresent(this::addEntry);
-    } catch (IOException exception) {
-      LOGGER.warn("cannot read the pending postponement {}", file, exception);
+      return true;
+    } catch (IOException _) {
+      return Files.notExists(file);
     }
   }
 
-  /** Returns whether the postponement in {@code bytes} is now pending. */
+  /** Returns whether the postponement in {@code bytes} is now pending and on disk. */
   private boolean storeEntry(byte[] bytes) {
-    Optional<RescheduleEntry> entry = verifyEntry(bytes);
-    if (entry.isEmpty()) {
+    RescheduleEntry entry = verifyEntry(bytes).orElse(null);
+    if (entry == null || !addEntry(entry)) {
       return false;
     }
-    if (addEntry(entry.get())) {
+    if (!entry.reschedule().equals(storedReschedules.get(getFile(entry)))) {
       try {
         DurableFiles.createDirectories(directory);
-        DurableFiles.writeFile(getFile(entry.get()), bytes);
+        DurableFiles.writeFile(getFile(entry), bytes);
+        storedReschedules.put(getFile(entry), entry.reschedule());
       } catch (IOException exception) {
-        LOGGER.warn("the postponement is pending only until this replica stops", exception);
+        if (!board.isReady()) {
+          throw new UncheckedIOException("cannot store the postponement", exception);
+        }
+        LOGGER.warn("cannot store the postponement, so it goes to the board alone", exception);
+        return false;
       }
     }
-    return entries.values().stream()
-        .map(RescheduleEntry::reschedule)
-        .anyMatch(entry.get().reschedule()::equals);
+    return true;
   }
 
   /** Returns the entry if a quorum has signed it, and it is valid now or may become so. */
@@ -141,17 +164,19 @@ final class PendingPostponements implements AutoCloseable {
     }
   }
 
+  /** Returns whether the postponement in {@code entry} is the one kept for its sequence number. */
   private boolean addEntry(RescheduleEntry entry) {
     Reschedule reschedule = entry.reschedule();
     RescheduleEntry previous = entries.get(reschedule.sequenceNumber());
     if (previous != null && previous.reschedule().closingTimeMs() >= reschedule.closingTimeMs()) {
-      return false;
+      return previous.reschedule().equals(reschedule);
     }
     entries.put(reschedule.sequenceNumber(), entry);
     return true;
   }
 
   private void submitFirstEntry() {
+    unreadFiles.removeIf(this::loadEntry);
     if (!entries.isEmpty()
         && submission.isDone()
         && board.isReady()
@@ -185,6 +210,7 @@ final class PendingPostponements implements AutoCloseable {
 
   private void removeEntry(RescheduleEntry entry) {
     if (entries.remove(entry.reschedule().sequenceNumber(), entry)) {
+      storedReschedules.remove(getFile(entry));
       try {
         Files.deleteIfExists(getFile(entry));
       } catch (IOException exception) {

@@ -49,6 +49,20 @@ class PendingPostponementsTest {
     }
   }
 
+  @Test
+  void postponementIsPendingOnlyOnceItIsStored() throws Exception {
+    try (LocalElection local = new LocalElection(directory, 4, 1)) {
+      local.startReplica(0);
+      HttpEndpoint endpoint = local.openEndpoint(0);
+      Path obstacle = Files.createFile(directory.resolve("replica-0/postponements"));
+      assertThat(submitPostponement(local, endpoint, 0)).isEqualTo("500 internal_error");
+
+      Files.delete(obstacle);
+      assertThat(submitPostponement(local, endpoint, 0)).isEqualTo("503 postponement_pending");
+      assertThat(directory.resolve("replica-0/postponements/0")).isNotEmptyFile();
+    }
+  }
+
   private static ElectionStatus fetchStatus(HttpEndpoint endpoint) {
     return StatusClient.fetchStatus(endpoint, TIMEOUT).join();
   }

@@ -2,13 +2,17 @@ package org.mixvote.board.blob;
 
 import java.io.IOException;
 import java.nio.channels.ClosedChannelException;
-import java.nio.file.FileSystemException;
+import java.nio.file.DirectoryIteratorException;
+import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
+import java.nio.file.LinkOption;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -23,13 +27,17 @@ import org.slf4j.LoggerFactory;
 /**
  * Stores each blob as a directory with its descriptor and one file for each chunk. Thread-safe.
  *
- * <p>A write is durable when it returns. Every read checks the hash, and deletes a damaged or
- * unreadable file so that it counts as missing and can be replaced by a peer's copy.
+ * <p>A write is durable when it returns. Every read checks the hash. A damaged or unreadable file
+ * counts as missing until it is replaced or read intact. It is never deleted: the fault may be
+ * transient, and the file the last copy.
  */
 public final class BlobStore {
   private static final Logger LOGGER = LoggerFactory.getLogger(BlobStore.class);
 
   private final Path directory;
+
+  /** The files whose latest read failed. */
+  private final Set<Path> faultyFiles = ConcurrentHashMap.newKeySet();
 
   private BlobStore(Path directory) {
     this.directory = directory;
@@ -38,10 +46,8 @@ public final class BlobStore {
   /** Opens or creates the store, and deletes the incomplete files that a crash left in it. */
   public static BlobStore open(Path directory) throws IOException {
     DurableFiles.createDirectories(directory);
-    try (Stream<Path> paths = Files.walk(directory)) {
-      for (Path path : paths.filter(BlobStore::isTemporaryFile).toList()) {
-        Files.delete(path);
-      }
+    try (Stream<Path> children = Files.list(directory)) {
+      children.filter(Files::isDirectory).forEach(BlobStore::deleteTemporaryFiles);
     }
     return new BlobStore(directory);
   }
@@ -56,8 +62,7 @@ public final class BlobStore {
 
   public void writeDescriptor(BlobDescriptor descriptor) throws IOException {
     if (findDescriptor(descriptor.getId()).isEmpty()) {
-      DurableFiles.createDirectories(getBlobDirectory(descriptor.getId()));
-      DurableFiles.writeFile(getDescriptorFile(descriptor.getId()), descriptor.toBytes());
+      writeFile(descriptor, getDescriptorFile(descriptor.getId()), descriptor.toBytes());
     }
   }
 
@@ -72,8 +77,7 @@ public final class BlobStore {
           "chunk %s differs from the descriptor of blob %s"
               .formatted(chunkIndex, descriptor.getId()));
     }
-    DurableFiles.createDirectories(getBlobDirectory(descriptor.getId()));
-    DurableFiles.writeFile(getChunkFile(descriptor, chunkIndex), chunk);
+    writeFile(descriptor, getChunkFile(descriptor, chunkIndex), chunk);
   }
 
   public Optional<BlobDescriptor> findDescriptor(Hash blobId) throws IOException {
@@ -104,12 +108,12 @@ public final class BlobStore {
 
   /** Returns whether a chunk is present, without checking its hash. */
   public boolean hasChunkFile(BlobDescriptor descriptor, int chunkIndex) {
-    return Files.exists(getChunkFile(descriptor, chunkIndex));
+    return hasFile(getChunkFile(descriptor, chunkIndex));
   }
 
   /** Returns whether every file of the blob is present, without checking hashes. */
   public boolean hasAllFiles(BlobDescriptor descriptor) {
-    return Files.exists(getDescriptorFile(descriptor.getId()))
+    return hasFile(getDescriptorFile(descriptor.getId()))
         && IntStream.range(0, descriptor.getChunkCount())
             .allMatch(index -> hasChunkFile(descriptor, index));
   }
@@ -125,29 +129,54 @@ public final class BlobStore {
     return isComplete;
   }
 
-  private static boolean isTemporaryFile(Path path) {
-    return path.toString().endsWith(DurableFiles.TEMPORARY_SUFFIX) && Files.isRegularFile(path);
+  private static void deleteTemporaryFiles(Path blobDirectory) {
+    try (DirectoryStream<Path> files =
+        Files.newDirectoryStream(blobDirectory, "*" + DurableFiles.TEMPORARY_SUFFIX)) {
+      for (Path file : files) {
+        Files.delete(file);
+      }
+    } catch (IOException | DirectoryIteratorException exception) {
+      LOGGER.warn(
+          "cannot delete the incomplete files in {}: {}", blobDirectory, exception.toString());
+    }
   }
 
-  private static Optional<byte[]> readIntactFile(
+  private boolean hasFile(Path file) {
+    return !faultyFiles.contains(file) && Files.exists(file);
+  }
+
+  private void writeFile(BlobDescriptor descriptor, Path file, byte[] bytes) throws IOException {
+    DurableFiles.createDirectories(getBlobDirectory(descriptor.getId()));
+    // A rename replaces anything but a directory.
+    if (Files.isDirectory(file, LinkOption.NOFOLLOW_LINKS)) {
+      Files.deleteIfExists(file);
+    }
+    DurableFiles.writeFile(file, bytes);
+    faultyFiles.remove(file);
+  }
+
+  private Optional<byte[]> readIntactFile(
       Path file, int maximumByteCount, Predicate<byte[]> isIntact) throws IOException {
+    String fault = "does not match its hash";
     try {
       if (Files.size(file) <= maximumByteCount) {
         byte[] bytes = Files.readAllBytes(file);
         if (isIntact.test(bytes)) {
+          faultyFiles.remove(file);
           return Optional.of(bytes);
         }
       }
-      LOGGER.warn("deleting {}, which does not match its hash", file);
     } catch (NoSuchFileException _) {
       return Optional.empty();
-    } catch (FileSystemException | ClosedChannelException exception) {
-      // A lack of descriptors or an interrupt must not cost an intact file.
-      throw exception;
+    } catch (ClosedChannelException interruption) {
+      throw interruption;
     } catch (IOException readFailure) {
-      LOGGER.warn("deleting {}, which cannot be read: {}", file, readFailure.getMessage());
+      fault = "cannot be read: " + readFailure;
     }
-    Files.deleteIfExists(file);
+    // Clients choose the blob id, so a path that does not exist must take no memory.
+    if (Files.exists(file) && faultyFiles.add(file)) {
+      LOGGER.warn("{} {}", file, fault);
+    }
     return Optional.empty();
   }
 

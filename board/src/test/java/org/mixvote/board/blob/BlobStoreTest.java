@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.mixvote.board.testing.TestDisks;
@@ -62,6 +63,42 @@ class BlobStoreTest {
 
     store.writeBlob(blob);
     assertThat(store.findChunk(descriptor, 1)).contains(blob.readChunk(1));
+  }
+
+  @Test
+  void fileSurvivesATransientReadError() throws IOException {
+    BlobStore store = BlobStore.open(directory);
+    store.writeBlob(blob);
+    Path chunkFile = directory.resolve(descriptor.getId().toHex(), "1");
+    Path target = Files.move(chunkFile, directory.resolve("target"));
+    Files.createSymbolicLink(chunkFile, target);
+
+    TestDisks.makeUnreadable(target);
+    assertThat(store.findChunk(descriptor, 1)).isEmpty();
+    Files.delete(target);
+    Files.write(target, new byte[] {1});
+    assertThat(store.findChunk(descriptor, 1)).isEmpty();
+    assertThat(store.syncIfComplete(descriptor)).isFalse();
+
+    Files.write(target, blob.readChunk(1));
+    assertThat(store.findChunk(descriptor, 1)).contains(blob.readChunk(1));
+    assertThat(store.syncIfComplete(descriptor)).isTrue();
+  }
+
+  @Test
+  void filesThatCannotBeOpenedAreRewritten() throws IOException {
+    BlobStore.open(directory).writeBlob(blob);
+    for (String name : List.of("descriptor", "1")) {
+      Path file = directory.resolve(descriptor.getId().toHex(), name);
+      Files.delete(file);
+      Files.createSymbolicLink(file, file);
+    }
+
+    BlobStore store = BlobStore.open(directory);
+    store.writeBlob(blob);
+
+    assertThat(store.findDescriptor(descriptor.getId())).isPresent();
+    assertThat(store.findMissingChunks(descriptor)).isEmpty();
   }
 
   @Test

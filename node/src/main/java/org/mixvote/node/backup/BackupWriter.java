@@ -13,6 +13,7 @@ import java.time.Duration;
 import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
+import java.util.regex.Pattern;
 import org.mixvote.board.Board;
 import org.mixvote.board.storage.BoardSnapshots;
 import org.mixvote.board.storage.DirectoryInUseException;
@@ -25,6 +26,7 @@ import org.mixvote.election.participant.Address;
 import org.mixvote.node.AdminClient;
 import org.mixvote.node.directory.NodeSettings;
 import org.mixvote.node.directory.PinnedNode;
+import org.mixvote.replica.PendingPostponements;
 import org.mixvote.replica.Replica;
 import org.mixvote.replica.ReplicaAdmin;
 import org.mixvote.trustee.storage.TrusteeDirectory;
@@ -35,6 +37,9 @@ import org.mixvote.trustee.storage.TrusteeDirectory;
  */
 public final class BackupWriter {
   private static final Duration SNAPSHOT_TIMEOUT = Duration.ofSeconds(30);
+
+  /** Matches every path that a node writes. Other files are left by editors and file systems. */
+  private static final Pattern OWN_PATH = Pattern.compile("(\\w[\\w.-]*/)*\\w[\\w.-]*");
 
   private final Path dataDirectory;
   private final PinnedNode node;
@@ -60,7 +65,15 @@ public final class BackupWriter {
     }
     boolean isMixer = node.toTrustee().isMixer();
     BackupWriter writer = new BackupWriter(dataDirectory, node, includesBlobs && !isMixer, clock);
-    writer.addFiles(dataDirectory.resolve(PinnedNode.DIRECTORY_NAME));
+    NodeSettings settings = node.toSettings(dataDirectory, Map.of());
+    Manifest manifest = settings.readManifest();
+    if (!isMixer) {
+      settings.verifyRoll(manifest);
+    }
+    for (String path : node.listStoredPaths()) {
+      Path file = dataDirectory.resolve(path);
+      writer.addFile(path, file, Files.size(file));
+    }
     for (String name : TrusteeDirectory.DURABLE_NAMES) {
       writer.addFiles(
           (isMixer ? dataDirectory : Replica.getTrusteeDirectory(dataDirectory)).resolve(name));
@@ -84,6 +97,7 @@ public final class BackupWriter {
       try {
         long logSize = writeSnapshot(snapshotDirectory);
         addFiles(snapshotDirectory, Replica.getBoardDirectory(dataDirectory));
+        addFiles(PendingPostponements.getDirectory(dataDirectory));
         if (includesBlobs) {
           addFiles(Replica.getBlobDirectory(dataDirectory));
         }
@@ -136,7 +150,7 @@ public final class BackupWriter {
   /** A listing skips what has vanished, so it cannot tell that the directory is being deleted. */
   private void requirePinnedFiles() throws IOException {
     for (String path : node.listStoredPaths()) {
-      if (!sourcesByPath.containsKey(path) || !Files.exists(dataDirectory.resolve(path))) {
+      if (!Files.exists(dataDirectory.resolve(path))) {
         throw new NoSuchFileException(
             dataDirectory.resolve(path).toString(),
             null,
@@ -152,12 +166,17 @@ public final class BackupWriter {
   /** Adds the files at or below {@code root}, to be restored at {@code restoredRoot}. */
   private void addFiles(Path root, Path restoredRoot) throws IOException {
     for (Map.Entry<Path, Long> file : Directories.listFileSizes(root).entrySet()) {
-      if (!file.getKey().toString().endsWith(DurableFiles.TEMPORARY_SUFFIX)) {
-        Path path = dataDirectory.relativize(restoredRoot.resolve(root.relativize(file.getKey())));
-        sourcesByPath.put(path.toString(), file.getKey());
-        byteCount += file.getValue();
+      String path =
+          dataDirectory.relativize(restoredRoot.resolve(root.relativize(file.getKey()))).toString();
+      if (OWN_PATH.matcher(path).matches() && !path.endsWith(DurableFiles.TEMPORARY_SUFFIX)) {
+        addFile(path, file.getKey(), file.getValue());
       }
     }
+  }
+
+  private void addFile(String path, Path source, long size) {
+    sourcesByPath.put(path, source);
+    byteCount += size;
   }
 
   private BackupSummary copyFiles(Path outputDirectory, long logSize) throws IOException {
@@ -184,6 +203,6 @@ public final class BackupWriter {
     byte[] summaryBytes = Json.encodePretty(summary);
     DurableFiles.writeFile(outputDirectory.resolve(BackupSummary.FILE_NAME), summaryBytes);
     checksums.withFile(BackupSummary.FILE_NAME, Hash.compute(summaryBytes)).write(outputDirectory);
-    return summary;
+    return new BackupReader(outputDirectory).getSummary();
   }
 }

@@ -11,7 +11,9 @@ import java.nio.file.Path;
 import java.security.DigestInputStream;
 import java.security.MessageDigest;
 import java.util.Collection;
+import java.util.Collections;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.SortedMap;
@@ -37,9 +39,10 @@ record Checksums(SortedMap<String, Hash> hashesByPath) {
   /** Enough concurrent files to overlap their fsyncs. */
   private static final int THREAD_COUNT = 8;
 
-  /** No segment starts with a dot, so a path cannot leave its directory. */
-  private static final Pattern LINE =
-      Pattern.compile("([0-9a-f]{64})  ((?:\\w[\\w.-]*/){0,8}\\w[\\w.-]*)");
+  private static final Pattern LINE = Pattern.compile("([0-9a-f]{64})  ([^\\x00]+)");
+
+  /** Paths are not escaped, so a line break that no hash follows is part of a path. */
+  private static final Pattern LINE_END = Pattern.compile("\\r?\\n(?=[0-9a-f]{64}  |\\z)");
 
   /** Reads or copies the file at a relative path, and returns its hash. */
   @FunctionalInterface
@@ -68,7 +71,7 @@ record Checksums(SortedMap<String, Hash> hashesByPath) {
   static Hash copyFile(Path source, Path target) throws IOException {
     MessageDigest digest = Hash.createDigest();
     DurableFiles.createDirectories(Objects.requireNonNull(target.getParent()));
-    DurableFiles.writeFile(target, output -> transferFile(source, digest, output));
+    DurableFiles.createFile(target, output -> transferFile(source, digest, output));
     return Hash.fromBytes(digest.digest());
   }
 
@@ -117,11 +120,16 @@ record Checksums(SortedMap<String, Hash> hashesByPath) {
     }
   }
 
+  private static boolean isInsideDirectory(String path) {
+    return Collections.disjoint(List.of(path.split("/", -1)), List.of("", ".", ".."));
+  }
+
   private static Checksums decode(byte[] bytes) {
     SortedMap<String, Hash> hashes = new TreeMap<>();
-    for (String line : new String(bytes, UTF_8).lines().toList()) {
+    for (String line : LINE_END.splitAsStream(new String(bytes, UTF_8)).toList()) {
       Matcher matcher = LINE.matcher(line);
       if (!matcher.matches()
+          || !isInsideDirectory(matcher.group(2))
           || hashes.put(matcher.group(2), Hash.fromHex(matcher.group(1))) != null) {
         throw new MalformedDataException(
             "line %s is not a hash and a distinct relative path".formatted(hashes.size() + 1));

@@ -6,9 +6,7 @@ import java.nio.file.Path;
 import java.time.Instant;
 import org.mixvote.board.storage.BoardSnapshots;
 import org.mixvote.common.MalformedDataException;
-import org.mixvote.common.VerificationException;
 import org.mixvote.election.manifest.Manifest;
-import org.mixvote.election.manifest.Roll;
 import org.mixvote.election.participant.KeyFile;
 import org.mixvote.election.participant.TrusteeId;
 import org.mixvote.replica.Replica;
@@ -41,11 +39,8 @@ public final class NodeInitializer {
   public static void checkFiles(NodeSettings settings, Manifest manifest, TrusteeId self)
       throws IOException {
     settings.readAddresses(manifest);
-    Path rollFile = self.isMixer() ? null : settings.requireFile(NodeFile.ROLL);
-    if (rollFile != null
-        && !Roll.read(rollFile).getReference().equals(manifest.getRollReference())) {
-      throw new VerificationException(
-          "manifest.roll", rollFile + " is not the roll that the manifest names");
+    if (!self.isMixer()) {
+      settings.verifyRoll(manifest);
     }
     settings.readVotingPage();
     if (settings.findCertificate().isPresent()) {

@@ -5,8 +5,10 @@ import java.nio.file.Path;
 import java.util.Map;
 import java.util.Optional;
 import org.mixvote.common.Hash;
+import org.mixvote.common.VerificationException;
 import org.mixvote.election.json.DocumentFiles;
 import org.mixvote.election.manifest.Manifest;
+import org.mixvote.election.manifest.Roll;
 import org.mixvote.election.participant.AddressBook;
 import org.mixvote.election.participant.KeyFile;
 import org.mixvote.election.participant.TrusteeId;
@@ -28,6 +30,14 @@ public record NodeSettings(Path dataDirectory, Hash electionId, Map<NodeFile, Pa
   /** Reads {@code file}, whose hash must be {@code electionId}. */
   public static Manifest readManifest(Path file, Hash electionId) throws IOException {
     return DocumentFiles.readDocument(file, bytes -> Manifest.decode(bytes, electionId));
+  }
+
+  public void verifyRoll(Manifest manifest) throws IOException {
+    Path file = requireFile(NodeFile.ROLL);
+    if (!Roll.read(file).getReference().equals(manifest.getRollReference())) {
+      throw new VerificationException(
+          "manifest.roll", file + " is not the roll that the manifest names");
+    }
   }
 
   public AddressBook readAddresses(Manifest manifest) throws IOException {

@@ -82,10 +82,10 @@ public record PinnedNode(
   public List<String> listStoredPaths() {
     return Stream.concat(
             Stream.of(DOCUMENT_NAME),
-            files.keySet().stream()
-                .flatMap(
-                    kind ->
-                        kind.findCopyName().filter(name -> name.equals(files.get(kind))).stream()))
+            files.entrySet().stream()
+                .filter(file -> file.getKey().findCopyName().isPresent())
+                .map(file -> Path.of(file.getValue()).normalize())
+                .filter(path -> !path.isAbsolute() && !path.startsWith("..")))
         .map(name -> DIRECTORY_NAME + "/" + name)
         .toList();
   }

@@ -1,7 +1,6 @@
 package org.mixvote.replica.data;
 
 import java.io.IOException;
-import java.nio.file.FileSystemException;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -22,11 +21,6 @@ import org.slf4j.LoggerFactory;
 final class RepairingBlobReader implements BlobReader {
   private static final Logger LOGGER = LoggerFactory.getLogger(RepairingBlobReader.class);
 
-  @FunctionalInterface
-  private interface LocalRead<T> {
-    Optional<T> findValue() throws IOException;
-  }
-
   private final BlobStore store;
   private final BoardSource peers;
 
@@ -44,7 +38,7 @@ final class RepairingBlobReader implements BlobReader {
   }
 
   private BlobDescriptor readDescriptor(BlobReference reference) throws IOException {
-    Optional<BlobDescriptor> stored = readLocally(() -> store.findDescriptor(reference.id()));
+    Optional<BlobDescriptor> stored = store.findDescriptor(reference.id());
     if (stored.isPresent() && stored.get().getReference().equals(reference)) {
       return stored.get();
     }
@@ -58,7 +52,7 @@ final class RepairingBlobReader implements BlobReader {
   }
 
   private byte[] readChunk(BlobDescriptor descriptor, int chunkIndex) throws IOException {
-    Optional<byte[]> stored = readLocally(() -> store.findChunk(descriptor, chunkIndex));
+    Optional<byte[]> stored = store.findChunk(descriptor, chunkIndex);
     if (stored.isPresent()) {
       return stored.get();
     }
@@ -88,16 +82,6 @@ final class RepairingBlobReader implements BlobReader {
       logWriteFailure(descriptor, exception);
     }
     return chunk;
-  }
-
-  /** A file that cannot be opened counts as missing, so a peer's copy replaces it. */
-  private static <T> Optional<T> readLocally(LocalRead<T> read) throws IOException {
-    try {
-      return read.findValue();
-    } catch (FileSystemException exception) {
-      LOGGER.warn("cannot open a file of a blob: {}", exception.toString());
-      return Optional.empty();
-    }
   }
 
   /** A full disk does not stop verification; replication retries the write. */
