@@ -19,9 +19,12 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.Parameter;
+import org.junit.jupiter.params.ParameterizedClass;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.Arguments;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.mixvote.administration.proposal.ProposalFiles;
@@ -42,20 +45,71 @@ import org.mixvote.trustee.mixer.MixerConfiguration;
 import org.mixvote.trustee.storage.TrusteeDirectory;
 
 /**
- * Opens everything that release 0.1.0 stored. When a test here fails, fix the reader: the fixture
- * is never regenerated.
+ * Opens everything that each release stored. When a test here fails, fix the reader: a fixture is
+ * never regenerated.
  */
 @Timeout(300)
+@ParameterizedClass(name = "{0}")
+@EnumSource(CompatibilityTest.Release.class)
 class CompatibilityTest {
-  private static final String ELECTION_ID =
-      "3fa7f67b4a1f5dcdc602643849a44724c4b891da68b9f13ce517fd0d3408e7c0";
-  private static final String PENDING_TRACKING_CODE = "0000-0005-2BGM-W4RD-7CHE-QPWW-CEEV-TRCD";
-  private static final int ARCHIVED_LOG_SIZE = 279;
+  enum Release {
+    MANIFEST_VERSION_1(
+        "0.1.0",
+        "3fa7f67b4a1f5dcdc602643849a44724c4b891da68b9f13ce517fd0d3408e7c0",
+        "0000-0005-2BGM-W4RD-7CHE-QPWW-CEEV-TRCD",
+        279,
+        "4621c68993d12bd462cf5253bb0d77f7530ecdf4e7f2d45d79de98fed2036e50",
+        9,
+        "Soll die Gemeinde die Brücke bauen?",
+        32430,
+        "(?s).*of roll index 4 at log index 143.*Replica 0 signed that at log size 152.*Replica 1 signed that at log size 153.*"),
+    MANIFEST_VERSION_2(
+        "194d8c7",
+        "757c9b14be75b26e6449baca17efe1f13c5525018a14e412cb5e632340f707c3",
+        "0000-0003-DDG2-AB54-XZPH-K2D3-XCMH-WMHY",
+        205,
+        "6d48c9d174174fcd059010dc5a3eb69169f66e54f31d17f742ac1758f0208557",
+        8,
+        "Build the bridge?",
+        32412,
+        "(?s).*of roll index 4 at log index 103.*Replica 0 signed that at log size 122.*Replica 3 signed that at log size 122.*");
+
+    final String fixtureName;
+    final String electionId;
+    final String pendingTrackingCode;
+    final int archivedLogSize;
+    final String archivedRoot;
+    final int proofCount;
+    final String question;
+    final int lastPort;
+    final String evidencePattern;
+
+    Release(
+        String fixtureName,
+        String electionId,
+        String pendingTrackingCode,
+        int archivedLogSize,
+        String archivedRoot,
+        int proofCount,
+        String question,
+        int lastPort,
+        String evidencePattern) {
+      this.fixtureName = fixtureName;
+      this.electionId = electionId;
+      this.pendingTrackingCode = pendingTrackingCode;
+      this.archivedLogSize = archivedLogSize;
+      this.archivedRoot = archivedRoot;
+      this.proofCount = proofCount;
+      this.question = question;
+      this.lastPort = lastPort;
+      this.evidencePattern = evidencePattern;
+    }
+  }
 
   /** Later than the fixture's last tick, whatever this machine's clock shows. */
   private static final Instant RESTART_TIME = Instant.parse("2028-01-01T00:00:00Z");
 
-  private static final String ID_OPTION = " --election-id " + ELECTION_ID;
+  private static final String ID_OPTION = " --election-id ELECTION_ID";
   private static final String MANIFEST_OPTIONS = " --manifest ./public/manifest.json" + ID_OPTION;
   private static final String BOARD_OPTIONS =
       " --addresses ./new-addresses.json --json" + ID_OPTION;
@@ -66,11 +120,12 @@ class CompatibilityTest {
       "postpone submit ./public/NAME.json --signature ./public/NAME-replica-1.bin ./public/NAME-replica-2.bin ./public/NAME-replica-3.bin";
 
   private final List<AutoCloseable> resources = new ArrayList<>();
+  @Parameter private Release release;
   private ReleaseFixture fixture;
 
   @BeforeEach
   void extractFixture(@TempDir Path directory) throws Exception {
-    fixture = ReleaseFixture.extractRelease("0.1.0", directory);
+    fixture = ReleaseFixture.extractRelease(release.fixtureName, directory);
   }
 
   @AfterEach
@@ -90,11 +145,9 @@ class CompatibilityTest {
   void keyMatchesItsIdentityAndTheManifest(String party, String passphraseOption) {
     String command = "key check --key ./" + party + "/secret.key" + passphraseOption;
 
-    fixture.runCommand(command + " --identity ./public/" + party + ".json").assertSuccess();
-    fixture.runCommand(command + MANIFEST_OPTIONS).assertSuccess();
-    fixture
-        .runCommand(command + " --identity ./public/replica-1.json")
-        .assertFailure(1, "replica-1.json");
+    runCommand(command + " --identity ./public/" + party + ".json").assertSuccess();
+    runCommand(command + MANIFEST_OPTIONS).assertSuccess();
+    runCommand(command + " --identity ./public/replica-1.json").assertFailure(1, "replica-1.json");
   }
 
   @ParameterizedTest
@@ -102,11 +155,9 @@ class CompatibilityTest {
   void registrarDirectoryYieldsTheSameCodes(String party) throws IOException {
     String options = LETTER_OPTIONS.replace("PARTY", party);
 
-    fixture
-        .runCommand("registrar letters --format csv --output-directory ./letters" + options)
+    runCommand("registrar letters --format csv --output-directory ./letters" + options)
         .assertSuccess();
-    fixture
-        .runCommand("reissue letter ./public/reissue.receipt --output ./letter.html" + options)
+    runCommand("reissue letter ./public/reissue.receipt --output ./letter.html" + options)
         .assertSuccess();
 
     assertThat(fixture.readCodes("letters"))
@@ -121,18 +172,15 @@ class CompatibilityTest {
   void draftVoterListAndRollPartsYieldTheSameManifest() {
     String registrar = " --key ./registrar-0/secret.key --data-directory ./rebuilt";
 
-    fixture
-        .runCommand(
+    runCommand(
             "registrar import ./officials/voters.csv --draft ./public/draft.json --report ./report.csv"
                 + registrar)
         .assertSuccess();
-    fixture
-        .runCommand(
+    runCommand(
             "registrar sign --roll-part ./public/part-registrar-0.bin ./public/part-registrar-1.bin --roll ./roll.bin --signature ./signature.bin"
                 + registrar)
         .assertSuccess();
-    fixture
-        .runCommand(
+    runCommand(
             "election manifest --draft ./public/draft.json --roll ./roll.bin --signature ./public/signature-registrar-0.bin ./public/signature-registrar-1.bin --output ./manifest.json")
         .assertSuccess();
 
@@ -142,15 +190,11 @@ class CompatibilityTest {
 
   @Test
   void electionFileAndAddressesKeepTheirMeaning() throws IOException {
-    assertThat(
-            fixture
-                .runCommand("election preview ./officials/election.toml")
-                .assertSuccess()
-                .output())
-        .contains("Soll die Gemeinde die Brücke bauen?", "3 March 2130, 21:00");
+    assertThat(runCommand("election preview ./officials/election.toml").assertSuccess().output())
+        .contains(release.question, "3 March 2130, 21:00");
     assertThat(AddressBook.read(fixture.resolvePath("public/addresses.json")).getPublicUrls())
         .hasSize(4)
-        .endsWith(URI.create("http://127.0.0.1:32430"));
+        .endsWith(URI.create("http://127.0.0.1:" + release.lastPort));
   }
 
   @Test
@@ -162,11 +206,11 @@ class CompatibilityTest {
     String command = "election preview ./officials/election.toml";
 
     Files.writeString(file, text);
-    assertThat(fixture.runCommand(command).assertSuccess().output())
+    assertThat(runCommand(command).assertSuccess().output())
         .contains("do not lengthen a mixer's turns");
 
     Files.writeString(file, text + "[cascade]\nfirst_turn_ms = 60000\n");
-    assertThat(fixture.runCommand(command).assertSuccess().output())
+    assertThat(runCommand(command).assertSuccess().output())
         .contains("the cascade's times are not the defaults")
         .doesNotContain("do not lengthen");
   }
@@ -187,8 +231,7 @@ class CompatibilityTest {
   @ParameterizedTest
   @ValueSource(strings = {"mixer-0", "replica-0"})
   void backupRestores(String party) throws IOException {
-    fixture
-        .runCommand("restore --data-directory ./restored --backup ./" + party + "/backup")
+    runCommand("restore --data-directory ./restored --backup ./" + party + "/backup")
         .assertSuccess();
 
     assertTrusteeRecords(fixture.resolvePath("restored"));
@@ -199,30 +242,36 @@ class CompatibilityTest {
 
   @Test
   void archiveAuditsToTheKnownTally() {
-    assertTally(fixture.runCommand("audit ./auditor/archive --json" + ID_OPTION), 6);
+    assertTally(runCommand("audit ./auditor/archive --json" + ID_OPTION), 6);
   }
 
   @Test
   void auditResumesFromItsStateFile() {
     CommandResult audit =
-        fixture.runCommand(
+        runCommand(
             "audit ./auditor/archive --json --state-file ./auditor/audit-state.json" + ID_OPTION);
 
     assertTally(audit, 6);
-    assertThat(audit.output()).contains("verified " + ARCHIVED_LOG_SIZE + " entries and 9 proofs");
+    assertThat(audit.output())
+        .contains(
+            "verified "
+                + release.archivedLogSize
+                + " entries and "
+                + release.proofCount
+                + " proofs");
   }
 
   @Test
   void replicasExtendTheLogAndHonorReceiptsPendingBallotsAndProposals() throws Exception {
     startReplicas("data");
 
-    assertTally(fixture.runCommand("audit" + BOARD_OPTIONS), 6);
+    assertTally(runCommand("audit" + BOARD_OPTIONS), 6);
     assertThat(checkReceipt("./voter/counted.receipt")).isEqualTo("counted");
     assertThat(checkReceipt("./voter/replaced.receipt")).isEqualTo("replaced");
     assertThat(checkReceipt("./voter/reissued.receipt")).isEqualTo("replaced");
-    assertThat(checkReceipt(PENDING_TRACKING_CODE)).isEqualTo("counted");
+    assertThat(checkReceipt(release.pendingTrackingCode)).isEqualTo("counted");
     assertThat(queryBoard("vote --voter 1 --receipt ./voter/interrupted.receipt", "tracking_code"))
-        .isEqualTo(PENDING_TRACKING_CODE);
+        .isEqualTo(release.pendingTrackingCode);
     assertResubmission(
         "reissue submit ./public/reissue.json --signature ./public/reissue-registrar-0.bin ./public/reissue-registrar-1.bin",
         "reissue.receipt");
@@ -243,21 +292,18 @@ class CompatibilityTest {
             fixture.readCodes("registrar-1/mail-merge").getLast()));
     String findCommand = "receipt find --voter 11 --codes ./codes";
     String oldFingerprint =
-        fixture
-            .runCommand(findCommand + BOARD_OPTIONS)
+        runCommand(findCommand + BOARD_OPTIONS)
             .assertSuccess()
             .parseJson()
             .path("fingerprint")
             .asText();
     CommandResult vote =
-        fixture
-            .runCommand(
+        runCommand(
                 "vote --voter 11 --codes ./codes --answer bridge=no --receipt ./new.receipt"
                     + BOARD_OPTIONS)
             .assertSuccess();
     for (String name : List.of("postponement", "early-close")) {
-      fixture
-          .runCommand(
+      runCommand(
               (POSTPONE_COMMAND + " --receipt ./NAME.receipt").replace("NAME", name)
                   + BOARD_OPTIONS)
           .assertSuccess();
@@ -266,12 +312,11 @@ class CompatibilityTest {
       Polling.waitUntil(() -> fetchStatus(url).phase().equals("finished"));
     }
 
-    assertTally(fixture.runCommand("audit" + BOARD_OPTIONS), 7);
+    assertTally(runCommand("audit" + BOARD_OPTIONS), 7);
     assertThat(checkReceipt("./voter/counted.receipt")).isEqualTo("counted");
     assertThat(checkReceipt("./new.receipt")).isEqualTo("counted");
     // The stored archive continues the same log without that ballot.
-    fixture
-        .runCommand("receipt check ./new.receipt --archive ./auditor/archive" + ID_OPTION)
+    runCommand("receipt check ./new.receipt --archive ./auditor/archive" + ID_OPTION)
         .assertFailure(1, "the board contradicts");
     assertThat(queryBoard(findCommand, "fingerprint"))
         .isEqualTo(vote.getText("fingerprint"))
@@ -281,22 +326,16 @@ class CompatibilityTest {
     Path foundFile = fixture.resolvePath("found.receipt");
     Files.writeString(foundFile, Files.readString(foundFile).replace("\n", "\r\n"));
     assertThat(checkReceipt("./found.receipt")).isEqualTo("counted");
-    fixture
-        .runCommand("receipt check ./absent.receipt" + BOARD_OPTIONS)
-        .assertFailure(1, "no such file");
+    runCommand("receipt check ./absent.receipt" + BOARD_OPTIONS).assertFailure(1, "no such file");
   }
 
   @Test
   void evidenceStillProvesItsContradiction() {
     assertThat(
-            fixture
-                .runCommand("receipt verify-evidence ./voter/evidence.json" + MANIFEST_OPTIONS)
+            runCommand("receipt verify-evidence ./voter/evidence.json" + MANIFEST_OPTIONS)
                 .assertSuccess()
                 .output())
-        .contains(
-            "of roll index 4 at log index 143",
-            "Replica 0 signed that at log size 152",
-            "Replica 1 signed that at log size 153");
+        .matches(release.evidencePattern);
   }
 
   @ParameterizedTest(name = "{0}")
@@ -306,7 +345,7 @@ class CompatibilityTest {
     Files.writeString(
         file, Files.readString(file).replaceFirst("(\"format_version\" ?: ?)1", "$199"));
 
-    fixture.runCommand(command).assertFailure(1, path, "format_version is 99");
+    runCommand(command).assertFailure(1, path, "format_version is 99");
   }
 
   static Stream<Arguments> fileOfALaterVersionIsRefused() {
@@ -377,12 +416,16 @@ class CompatibilityTest {
     }
   }
 
+  private CommandResult runCommand(String command) {
+    return fixture.runCommand(command.replace("ELECTION_ID", release.electionId));
+  }
+
   private String checkReceipt(String receipt) {
     return queryBoard("receipt check " + receipt, "status");
   }
 
   private String queryBoard(String command, String key) {
-    return fixture.runCommand(command + BOARD_OPTIONS).assertSuccess().getText(key);
+    return runCommand(command + BOARD_OPTIONS).assertSuccess().getText(key);
   }
 
   /** The files must assemble to the logged entry, so that the board answers with its index. */
@@ -400,21 +443,19 @@ class CompatibilityTest {
             "{\"bridge\":{\"choices\":{\"yes\":%s,\"no\":4},\"blank\":1}}".formatted(yesCount));
   }
 
-  private static void assertDatabase(Path dataDirectory, boolean expectedIntact)
-      throws IOException {
+  private void assertDatabase(Path dataDirectory, boolean expectedIntact) throws IOException {
     PinnedNode node = PinnedNode.read(dataDirectory);
     try (RocksBoardStore store =
         RocksBoardStore.open(
             Replica.getBoardDirectory(dataDirectory),
             new StoreOwner(node.electionId(), node.index()))) {
       assertThat(store.readDiskStatus().isIntact()).isEqualTo(expectedIntact);
-      assertThat(store.readRoot(ARCHIVED_LOG_SIZE).toHex())
-          .isEqualTo("4621c68993d12bd462cf5253bb0d77f7530ecdf4e7f2d45d79de98fed2036e50");
+      assertThat(store.readRoot(release.archivedLogSize).toHex()).isEqualTo(release.archivedRoot);
     }
   }
 
   /** An unreadable record counts as absent, so only a refusal shows that it was read. */
-  private static void assertTrusteeRecords(Path dataDirectory) throws IOException {
+  private void assertTrusteeRecords(Path dataDirectory) throws IOException {
     PinnedNode node = PinnedNode.read(dataDirectory);
     Path path =
         node.toTrustee().isMixer() ? dataDirectory : Replica.getTrusteeDirectory(dataDirectory);
@@ -422,7 +463,7 @@ class CompatibilityTest {
     try (TrusteeDirectory directory =
         TrusteeDirectory.open(path, node.electionId(), node.toTrustee())) {
       assertThat(directory.readCheckpoint().orElseThrow().checkpoint().logId().toHex())
-          .isEqualTo(ELECTION_ID);
+          .isEqualTo(release.electionId);
       assertThatThrownBy(() -> directory.bindDecryptedList(otherList))
           .hasMessageContaining("was decrypted");
       if (node.toTrustee().isMixer()) {
