@@ -12,7 +12,6 @@ import java.util.Optional;
 import org.mixvote.election.participant.Address;
 import org.mixvote.replica.api.ReplicaApi;
 import org.mixvote.transport.Futures;
-import org.mixvote.transport.admission.DescriptorBudget;
 import org.mixvote.transport.http.HttpListener;
 import org.mixvote.transport.http.ListenerLimits;
 import org.mixvote.trustee.node.ReloadedValue;
@@ -46,12 +45,8 @@ final class PublicListener implements AutoCloseable {
       throws IOException {
     Address address = configuration.getOwnAddresses().publicListener();
     Optional<PublicCertificate> files = configuration.publicCertificate();
-    DescriptorBudget budget =
-        DescriptorBudget.ofProcess(configuration.manifest().getTrustees().size());
     ListenerLimits limits =
-        ListenerLimits.PUBLIC
-            .withConnections(budget.getPublicLimits())
-            .fitToHeap(Runtime.getRuntime().maxMemory());
+        ListenerLimits.createPublic(configuration.manifest().getTrustees().size());
     HttpServerOptions options =
         new HttpServerOptions().setHost(address.host()).setPort(address.port());
     Optional<ReloadedValue<PublicCertificate.Content>> certificate = Optional.empty();

@@ -3,14 +3,17 @@ package org.mixvote.cli.rehearsal;
 import io.vertx.core.Vertx;
 import io.vertx.core.http.HttpServerOptions;
 import java.io.IOException;
+import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Supplier;
 import org.mixvote.cli.ExitStatus;
 import org.mixvote.cli.TallyText;
 import org.mixvote.client.audit.AuditSummary;
 import org.mixvote.crypto.credential.VoterCode;
+import org.mixvote.election.manifest.Manifest;
 import org.mixvote.rehearsal.ElectionDay;
 import org.mixvote.rehearsal.cluster.ClusterDirectory;
 import org.mixvote.rehearsal.cluster.ClusterSizing;
@@ -71,7 +74,13 @@ final class InteractiveDemo {
     Vertx vertx = VertxFactory.createVertx(1);
     try (LocalDeployment deployment =
         RehearsalOptions.createDeployment(election, directory, sizing, progress)) {
-      String url = servePage(vertx, page, port, deployment);
+      String url =
+          servePage(
+              vertx,
+              page,
+              port,
+              election.manifest(),
+              () -> deployment.getAddresses().getPublicUrls());
       progress.reportStep("watch the election at " + url + "#page=watch");
       options.startLocalNodes(deployment, sizing, progress);
       try (ElectionDay day =
@@ -109,20 +118,18 @@ final class InteractiveDemo {
   }
 
   /** Returns the URL of the page. */
-  private static String servePage(
-      Vertx vertx, VotingPage page, int port, LocalDeployment deployment) throws IOException {
+  static String servePage(
+      Vertx vertx, VotingPage page, int port, Manifest manifest, Supplier<List<URI>> replicaUrls)
+      throws IOException {
     Router router = new Router();
-    page.addRoutes(
-        router,
-        deployment.getElection().manifest().getElectionId(),
-        () -> deployment.getAddresses().getPublicUrls());
+    page.addRoutes(router, manifest.getElectionId(), replicaUrls);
     HttpListener listener =
         Futures.await(
             HttpListener.start(
                 vertx,
                 new HttpServerOptions().setHost(HOST).setPort(port),
                 router,
-                ListenerLimits.PUBLIC));
+                ListenerLimits.createPublic(manifest.getTrustees().size())));
     return "http://%s:%s/".formatted(HOST, listener.getPort());
   }
 

@@ -43,6 +43,13 @@ public record ListenerLimits(
   public static final ListenerLimits ADMIN =
       new ListenerLimits(1, DescriptorBudget.ADMIN_LIMITS, 64, Duration.ofSeconds(30));
 
+  /** Returns the public limits that this process's descriptors and heap allow. */
+  public static ListenerLimits createPublic(int trusteeCount) {
+    return PUBLIC
+        .withConnections(DescriptorBudget.ofProcess(trusteeCount).getPublicLimits())
+        .fitToHeap(Runtime.getRuntime().maxMemory());
+  }
+
   /** Returns these limits, reduced so that clients cannot fill a heap of {@code heapByteCount}. */
   public ListenerLimits fitToHeap(long heapByteCount) {
     int count =
