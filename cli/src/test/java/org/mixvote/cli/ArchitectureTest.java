@@ -1,8 +1,11 @@
 package org.mixvote.cli;
 
 import static com.tngtech.archunit.base.DescribedPredicate.not;
+import static com.tngtech.archunit.core.domain.JavaAccess.Predicates.target;
 import static com.tngtech.archunit.core.domain.JavaClass.Predicates.resideInAPackage;
 import static com.tngtech.archunit.core.domain.JavaClass.Predicates.resideInAnyPackage;
+import static com.tngtech.archunit.core.domain.properties.HasName.Predicates.name;
+import static com.tngtech.archunit.core.domain.properties.HasOwner.Predicates.With.owner;
 import static com.tngtech.archunit.lang.syntax.ArchRuleDefinition.classes;
 import static com.tngtech.archunit.lang.syntax.ArchRuleDefinition.noClasses;
 import static java.util.Map.entry;
@@ -12,6 +15,10 @@ import com.tngtech.archunit.core.importer.ClassFileImporter;
 import com.tngtech.archunit.core.importer.ImportOption;
 import java.io.ObjectInputStream;
 import java.io.ObjectOutputStream;
+import java.time.Clock;
+import java.time.InstantSource;
+import java.util.Calendar;
+import java.util.Date;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Stream;
@@ -35,6 +42,21 @@ class ArchitectureTest {
           entry("administration", List.of("client")),
           entry("rehearsal", List.of("administration")),
           entry("cli", List.of("node", "rehearsal")));
+
+  /**
+   * These draw only file names, sampling decisions, orders of servers, retry delays and test data.
+   */
+  private static final List<String> USERS_OF_PUBLIC_RANDOMNESS =
+      List.of(
+          "BenchmarkRun",
+          "CastingWarmUp",
+          "DemoCommand",
+          "DurableFiles",
+          "ReplicaPool",
+          "ReplicaQuery",
+          "ServerPool",
+          "StripePlan",
+          "TieredKernel");
 
   private static final JavaClasses SHIPPED_CLASSES =
       new ClassFileImporter()
@@ -84,6 +106,11 @@ class ArchitectureTest {
         .callMethod(System.class, "currentTimeMillis")
         .orShould()
         .callMethod(System.class, "nanoTime")
+        .orShould()
+        .accessTargetWhere(target(owner(resideInAPackage("java.time.."))).and(target(name("now"))))
+        .orShould()
+        .dependOnClassesThat()
+        .belongToAnyOf(Clock.class, InstantSource.class, Date.class, Calendar.class)
         .check(SHIPPED_CLASSES);
   }
 
@@ -91,10 +118,18 @@ class ArchitectureTest {
   void modulesThatCreateSecretsUseNoPredictableGenerator() {
     noClasses()
         .that()
-        .resideInAnyPackage(toPackages(Stream.of("crypto", "tlog")))
+        .resideInAnyPackage(toPackages(DIRECT_DEPENDENCIES.keySet().stream()))
+        .and()
+        .haveNameNotMatching(
+            "(.*\\.(" + String.join("|", USERS_OF_PUBLIC_RANDOMNESS) + "))(\\$.*)?")
+        .and()
+        .resideOutsideOfPackage("org.mixvote.rehearsal..")
         .should()
         .dependOnClassesThat()
-        .haveNameMatching("java\\.util\\.(concurrent\\.ThreadLocal|Splittable)?Random")
+        .haveNameMatching(
+            "java\\.util\\.((concurrent\\.ThreadLocal|Splittable)?Random|random\\..*)")
+        .orShould()
+        .callMethod(Math.class, "random")
         .check(SHIPPED_CLASSES);
   }
 

@@ -8,6 +8,7 @@ import java.time.Clock;
 import org.mixvote.board.Board;
 import org.mixvote.board.BoardOptions;
 import org.mixvote.board.state.BoardTimeouts;
+import org.mixvote.board.state.StateMachine;
 import org.mixvote.election.manifest.Manifest;
 import org.mixvote.election.participant.TrusteeId;
 import org.mixvote.election.state.ElectionState;
@@ -18,6 +19,15 @@ public final class SingleReplicaBoard {
   private SingleReplicaBoard() {}
 
   public static Board openBoard(TestElection election, Path directory) throws IOException {
+    return openBoard(
+        election,
+        directory,
+        new ElectionStateMachine(
+            new ElectionState(election.getManifest(), election.getRoll()), _ -> {}));
+  }
+
+  public static Board openBoard(TestElection election, Path directory, StateMachine stateMachine)
+      throws IOException {
     Manifest manifest = election.getManifest();
     InetSocketAddress address = new InetSocketAddress(InetAddress.getLoopbackAddress(), 0);
     BoardOptions options =
@@ -30,8 +40,6 @@ public final class SingleReplicaBoard {
             Clock.systemUTC(),
             address,
             _ -> address);
-    return Board.open(
-        options,
-        new ElectionStateMachine(new ElectionState(manifest, election.getRoll()), _ -> {}));
+    return Board.open(options, stateMachine);
   }
 }
