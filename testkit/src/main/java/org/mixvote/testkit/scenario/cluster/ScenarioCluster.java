@@ -37,6 +37,7 @@ import org.mixvote.transport.Futures;
 /** The processes, disks and network of a scenario, and the effect of each fault on them. */
 public final class ScenarioCluster implements FaultTarget, AutoCloseable {
   private static final int LOW_DESCRIPTOR_LIMIT = 1536;
+  private static final Duration STOP_TIMEOUT = Duration.ofMinutes(1);
 
   private final ClusterDirectory directory;
   private final ClusterSizing sizing;
@@ -259,6 +260,10 @@ public final class ScenarioCluster implements FaultTarget, AutoCloseable {
   /** Stops the process during the copy, so that the copy is a state that the disk really had. */
   private void takeSnapshot(TrusteeId node) throws IOException, InterruptedException {
     sendSignal(node, "STOP");
+    Optional<Process> process = findProcess(node);
+    if (process.isPresent()) {
+      ProcessStates.waitUntilStopped(process.get(), STOP_TIMEOUT);
+    }
     disks.takeSnapshot(node);
     if (!pausedNodes.contains(node)) {
       sendSignal(node, "CONT");
