@@ -7,7 +7,7 @@ import { Frame } from "./frame";
 import { buildFragment, consumeFragment, resolveConnection } from "./location";
 import { SectionRouter } from "./section-router";
 import { SetupScreen } from "./setup-screen";
-import { loadLanguage, saveLanguage } from "./storage";
+import { loadLanguage, loadLetterLanguage, saveLanguage, saveLetterLanguage } from "./storage";
 import { getText, type MessageKey, selectLanguage } from "./text";
 
 const TRANSIENT_PROBLEMS: MessageKey[] = [
@@ -32,7 +32,11 @@ function ElectionPage({ parameters }: { parameters: URLSearchParams }) {
   const [chosenLanguage, setChosenLanguage] = useState({ tag: "" });
   const preferredTag = useRef("");
   useMemo(() => {
-    preferredTag.current = loadLanguage() || parameters.get("lang") || preferredTag.current;
+    const letterTag = parameters.get("lang");
+    if (letterTag) saveLetterLanguage(letterTag);
+  }, [parameters]);
+  useMemo(() => {
+    preferredTag.current = loadLanguage() || loadLetterLanguage() || preferredTag.current;
     selectLanguage([preferredTag.current, ...navigator.languages], election?.manifest);
   }, [chosenLanguage, parameters, election]);
 

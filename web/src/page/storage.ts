@@ -14,7 +14,7 @@ export function accessStorage<T>(action: () => T): T | undefined {
 export class StorageArea {
   private readonly writtenValues = new Map<string, string>();
   private readonly prefix: string;
-  private hasFailed = false;
+  hasFailed = false;
 
   constructor(
     private readonly getStorage: () => Storage,
@@ -55,10 +55,20 @@ export class StorageArea {
 }
 
 const preferences = new StorageArea(() => localStorage);
+const tabPreferences = new StorageArea(() => sessionStorage);
 
 /** All tabs share the language, because a phone opens each letter in a new one. */
 export function saveLanguage(language: string | undefined): void {
   preferences.writeValue("language", language);
+}
+
+/** The letter's link leaves the address at once, so the tab keeps its language for a reload. */
+export function saveLetterLanguage(language: string | undefined): void {
+  tabPreferences.writeValue("language", language);
+}
+
+export function loadLetterLanguage(): string {
+  return tabPreferences.readValues().get("language") ?? "";
 }
 
 export function loadLanguage(): string {

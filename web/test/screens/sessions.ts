@@ -36,6 +36,31 @@ export function registerSessionTests(testSite: SiteTest): void {
     assert.equal(await secondTab.evaluate(() => localStorage.length + sessionStorage.length), 0);
   });
 
+  testSite("finishing clears another tab if the browser denies storage", async (page, site) => {
+    await page.context().addInitScript(() => {
+      Storage.prototype.setItem = () => {
+        throw new DOMException("denied", "SecurityError");
+      };
+    });
+    await page.goto(site.getVoter(1, site.board.getCodes(1).slice(0, 1)).url);
+    await waitForText(page, "You also need code 2");
+    const secondTab = await page.context().newPage();
+    await prepareBallot(secondTab, site.getVoter(1));
+    await castBallot(secondTab);
+    await finishSession(secondTab);
+    await waitForText(page, "This tab was cleared");
+    for (const field of await page.getByRole("textbox").all())
+      assert.equal(await field.inputValue(), "");
+  });
+
+  testSite("a reload keeps the letter's language", async (page, site) => {
+    await page.goto(`${site.getVoter(1).url}&lang=de`);
+    await waitForText(page, "Die Abstimmung endet am");
+    await page.reload();
+    await page.getByLabel("Code 1").waitFor();
+    assert.equal(await page.locator("html").getAttribute("lang"), "de");
+  });
+
   testSite("a repeated tap does nothing on the next screen", async (page, site) => {
     await page.setViewportSize({ width: 390, height: 720 });
     await page.clock.install({ time: 0 });

@@ -17,6 +17,8 @@ export interface TabEnvironment {
   getTimeMs(): number;
   isVisible(): boolean;
   generateSessionId(): string;
+  /** Called when this tab ends the session of all others. */
+  onSessionEnd?(): void;
   onChange(state: VoterState): void;
 }
 
@@ -59,6 +61,10 @@ export class VoterStore {
     if (this.state !== previous) this.environment.onChange(this.state);
     if (this.state.step !== previous.step) void this.runStepTask(this.state.step);
   };
+
+  endSession(): void {
+    if (this.state.idleDeadlineMs !== undefined) this.dispatchEvent({ type: "otherTabChanged" });
+  }
 
   closeStore(): void {
     this.isClosed = true;
@@ -103,6 +109,7 @@ export class VoterStore {
     else if (clearsOtherTabs || (idleDeadlineMs !== undefined && !storage.readSessionId()))
       storage.writeSessionId(generateSessionId());
     this.sessionId = storage.readSessionId();
+    if (type === "finish" || clearsOtherTabs) this.environment.onSessionEnd?.();
 
     const snapshot = {
       sessionId: this.sessionId,

@@ -2,7 +2,7 @@
 import { useLayoutEffect, useMemo, useState } from "preact/hooks";
 import type { Board } from "../../client/board";
 import { hex } from "../../protocol/encoding";
-import { saveLanguage, StorageArea } from "../storage";
+import { accessStorage, saveLanguage, saveLetterLanguage, StorageArea } from "../storage";
 import { deleteScannedCodes } from "../vote/scanned-code-storage";
 import type { VoterEvent, VoterState } from "./state";
 import { VoterStore } from "./store";
@@ -26,19 +26,24 @@ function isReload(): boolean {
   );
 }
 
-function createStore(board: Board, onChange: (state: VoterState) => void): VoterStore {
+function createStore(
+  board: Board,
+  channel: BroadcastChannel | undefined,
+  onChange: (state: VoterState) => void,
+): VoterStore {
   const prefix = `${hex.encode(board.election.id)}/`;
+  const deviceArea = new StorageArea(() => localStorage, prefix);
   return new VoterStore({
     tasks: createVoterTasks(board),
-    storage: new VoterStorage(
-      new StorageArea(() => localStorage, prefix),
-      new StorageArea(() => sessionStorage, prefix),
-    ),
+    storage: new VoterStorage(deviceArea, new StorageArea(() => sessionStorage, prefix)),
     questionCount: board.election.manifest.questions.length,
     isReload: isReload(),
     getTimeMs: () => Date.now(),
     isVisible: () => !document.hidden,
     generateSessionId: () => Math.random().toString(36),
+    onSessionEnd() {
+      if (deviceArea.hasFailed) channel?.postMessage(null);
+    },
     onChange(state) {
       if (state.step.name !== "codes") deleteScannedCodes();
       onChange(state);
@@ -49,7 +54,9 @@ function createStore(board: Board, onChange: (state: VoterState) => void): Voter
 /** `visitEvents` are dispatched once for each new array, before anything of that visit is rendered. */
 export function useVoter(board: Board, visitEvents: VoterEvent[]): Voter {
   const [, setState] = useState<VoterState>();
-  const [store] = useState(() => createStore(board, setState));
+  // Without storage, only a message can tell the other tabs that their session has ended.
+  const [channel] = useState(() => accessStorage(() => new BroadcastChannel("mixvote/v1/session")));
+  const [store] = useState(() => createStore(board, channel, setState));
   useMemo(() => visitEvents.forEach((event) => store.dispatchEvent(event)), [visitEvents]);
 
   useLayoutEffect(() => {
@@ -58,6 +65,7 @@ export function useVoter(board: Board, visitEvents: VoterEvent[]): Voter {
     const dispatchTick = () => store.dispatchEvent({ type: "tick" });
     const timer = setInterval(dispatchTick, TICK_INTERVAL_MS);
     addEventListener("storage", dispatchTick, options);
+    channel?.addEventListener("message", () => store.endSession(), options);
     addEventListener("focus", dispatchTick, options);
     document.addEventListener(
       "visibilitychange",
@@ -73,6 +81,7 @@ export function useVoter(board: Board, visitEvents: VoterEvent[]): Voter {
     return () => {
       controller.abort();
       clearInterval(timer);
+      channel?.close();
       store.closeStore();
     };
   }, []);
@@ -82,6 +91,7 @@ export function useVoter(board: Board, visitEvents: VoterEvent[]): Voter {
     if (event.type !== "finish") return;
     deleteScannedCodes();
     saveLanguage(undefined);
+    saveLetterLanguage(undefined);
   }
   return { state: store.state, dispatchEvent };
 }

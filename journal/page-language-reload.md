@@ -1,0 +1,11 @@
+# A reload lost the letter's language
+
+**Found by** a tester (model), in Chromium.
+
+**Cause.** The page removes a letter's parameters from the address as it starts, and kept `lang` only in memory.
+
+**Fix.** The tab keeps it in `sessionStorage` until Finish. Leaving it in the address would lose it at the next link to another section.
+
+**Cost.** None.
+
+**Test.** "a reload keeps the letter's language" in `web/test/screens/sessions.ts`.
