@@ -4,6 +4,7 @@ import { hex } from "../protocol/encoding";
 import { Heading, Outcome } from "./components/layout";
 import { useTask } from "./components/use-task";
 import { Frame } from "./frame";
+import { trackLink } from "./link-expiry";
 import { buildFragment, consumeFragment, resolveConnection } from "./location";
 import { SectionRouter } from "./section-router";
 import { SetupScreen } from "./setup-screen";
@@ -27,6 +28,8 @@ function ElectionPage({ parameters }: { parameters: URLSearchParams }) {
   const [board, setBoard] = useState<Board | "unconfigured">();
   const election = board instanceof Board ? board.election : undefined;
   const { problem, runTask } = useTask();
+  const getLink = useMemo(() => trackLink(parameters), [parameters]);
+  const link = useMemo(getLink, [getLink, board]);
 
   // The voter's choice precedes the letter's language, which precedes the browser's.
   const [chosenLanguage, setChosenLanguage] = useState({ tag: "" });
@@ -74,7 +77,7 @@ function ElectionPage({ parameters }: { parameters: URLSearchParams }) {
     }
     if (board === undefined) return <Heading>{getText("loading")}</Heading>;
     if (board === "unconfigured") return <SetupScreen parameters={parameters} />;
-    return <SectionRouter board={board} parameters={parameters} />;
+    return <SectionRouter board={board} parameters={link} />;
   }
 
   return (

@@ -1,4 +1,5 @@
 import assert from "node:assert/strict";
+import { EventEmitter, once } from "node:events";
 import {
   CAST_BUTTON,
   castBallot,
@@ -52,6 +53,29 @@ export function registerSessionTests(testSite: SiteTest): void {
     for (const field of await page.getByRole("textbox").all())
       assert.equal(await field.inputValue(), "");
   });
+
+  for (const ending of ["a sign-in in another tab", "the idle timeout"]) {
+    testSite(`a letter that waits for a connection expires with ${ending}`, async (page, site) => {
+      const connection = new EventEmitter();
+      const connected = once(connection, "connected");
+      await page.route(/election\.json/, async (route) => {
+        await connected;
+        await route.fallback();
+      });
+      await page.goto(site.getVoter(1).url);
+      if (ending === "the idle timeout") await page.clock.setSystemTime(Date.now() + 601_000);
+      else {
+        const secondTab = await page.context().newPage();
+        await secondTab.goto(site.getVoter(1).url);
+        await clickButton(secondTab, "Continue");
+        await waitForText(secondTab, "Question 1");
+      }
+      connection.emit("connected");
+      await waitForText(page, "Enter your voting codes");
+      for (const field of await page.getByRole("textbox").all())
+        assert.equal(await field.inputValue(), "");
+    });
+  }
 
   testSite("a reload keeps the letter's language", async (page, site) => {
     await page.goto(`${site.getVoter(1).url}&lang=de`);

@@ -2,7 +2,9 @@
 import { useLayoutEffect, useMemo, useState } from "preact/hooks";
 import type { Board } from "../../client/board";
 import { hex } from "../../protocol/encoding";
-import { accessStorage, saveLanguage, saveLetterLanguage, StorageArea } from "../storage";
+import { expireLinks } from "../link-expiry";
+import { SESSION_CHANNEL } from "../session-channel";
+import { saveLanguage, saveLetterLanguage, StorageArea } from "../storage";
 import { deleteScannedCodes } from "../vote/scanned-code-storage";
 import type { VoterEvent, VoterState } from "./state";
 import { VoterStore } from "./store";
@@ -26,11 +28,7 @@ function isReload(): boolean {
   );
 }
 
-function createStore(
-  board: Board,
-  channel: BroadcastChannel | undefined,
-  onChange: (state: VoterState) => void,
-): VoterStore {
+function createStore(board: Board, onChange: (state: VoterState) => void): VoterStore {
   const prefix = `${hex.encode(board.election.id)}/`;
   const deviceArea = new StorageArea(() => localStorage, prefix);
   return new VoterStore({
@@ -42,7 +40,8 @@ function createStore(
     isVisible: () => !document.hidden,
     generateSessionId: () => Math.random().toString(36),
     onSessionEnd() {
-      if (deviceArea.hasFailed) channel?.postMessage(null);
+      expireLinks();
+      if (deviceArea.hasFailed) SESSION_CHANNEL?.postMessage(null);
     },
     onChange(state) {
       if (state.step.name !== "codes") deleteScannedCodes();
@@ -54,9 +53,7 @@ function createStore(
 /** `visitEvents` are dispatched once for each new array, before anything of that visit is rendered. */
 export function useVoter(board: Board, visitEvents: VoterEvent[]): Voter {
   const [, setState] = useState<VoterState>();
-  // Without storage, only a message can tell the other tabs that their session has ended.
-  const [channel] = useState(() => accessStorage(() => new BroadcastChannel("mixvote/v1/session")));
-  const [store] = useState(() => createStore(board, channel, setState));
+  const [store] = useState(() => createStore(board, setState));
   useMemo(() => visitEvents.forEach((event) => store.dispatchEvent(event)), [visitEvents]);
 
   useLayoutEffect(() => {
@@ -65,7 +62,7 @@ export function useVoter(board: Board, visitEvents: VoterEvent[]): Voter {
     const dispatchTick = () => store.dispatchEvent({ type: "tick" });
     const timer = setInterval(dispatchTick, TICK_INTERVAL_MS);
     addEventListener("storage", dispatchTick, options);
-    channel?.addEventListener("message", () => store.endSession(), options);
+    SESSION_CHANNEL?.addEventListener("message", () => store.endSession(), options);
     addEventListener("focus", dispatchTick, options);
     document.addEventListener(
       "visibilitychange",
@@ -81,7 +78,6 @@ export function useVoter(board: Board, visitEvents: VoterEvent[]): Voter {
     return () => {
       controller.abort();
       clearInterval(timer);
-      channel?.close();
       store.closeStore();
     };
   }, []);
