@@ -13,11 +13,14 @@ import io.vertx.core.http.PoolOptions;
 import io.vertx.core.http.RequestOptions;
 import java.lang.ref.Reference;
 import java.net.URI;
+import java.net.URLEncoder;
+import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
+import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.mixvote.common.MalformedDataException;
 import org.mixvote.transport.VertxInternals;
@@ -41,6 +44,8 @@ public final class HttpEndpoint implements AutoCloseable {
 
   /** Closing a connection waits for its peer, which may have stopped reading. */
   private static final int CLOSE_TIMEOUT_MILLIS = 500;
+
+  private static final Pattern NON_ASCII_TEXT = Pattern.compile("\\P{ASCII}+");
 
   private volatile Supplier<URI> baseUrlSource;
   private final String basePath;
@@ -197,6 +202,13 @@ public final class HttpEndpoint implements AutoCloseable {
     VertxInternals.delayClose(context.owner(), closing);
   }
 
+  /** Encodes as browsers do. {@link URI#toASCIIString} would also normalize a file's name. */
+  private static String encodeNonAscii(String target) {
+    return NON_ASCII_TEXT
+        .matcher(target)
+        .replaceAll(match -> URLEncoder.encode(match.group(), StandardCharsets.UTF_8));
+  }
+
   @SuppressWarnings("ReachabilityFenceUsage")
   private CompletableFuture<Response> sendRequest(
       HttpMethod method, String path, byte[] body, int maximumResponseByteCount, Duration timeout) {
@@ -206,7 +218,7 @@ public final class HttpEndpoint implements AutoCloseable {
             .setHost(baseUrl.getHost())
             .setPort(baseUrl.getPort() < 0 ? null : baseUrl.getPort())
             .setMethod(method)
-            .setURI(basePath + path);
+            .setURI(encodeNonAscii(basePath + path));
     CompletableFuture<Response> response =
         new ClientExchange(baseUrl, options, maximumResponseByteCount)
             .start(context, client, body, timeout);
