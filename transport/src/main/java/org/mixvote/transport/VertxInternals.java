@@ -7,12 +7,18 @@ import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelOption;
 import io.netty.channel.ServerChannel;
 import io.netty.channel.socket.nio.NioChannelOption;
+import io.netty.handler.codec.http2.Http2ConnectionAdapter;
+import io.netty.handler.codec.http2.Http2ConnectionHandler;
+import io.netty.handler.codec.http2.Http2RemoteFlowController;
+import io.netty.handler.codec.http2.Http2Stream;
 import io.vertx.core.Closeable;
 import io.vertx.core.Context;
 import io.vertx.core.Future;
 import io.vertx.core.Vertx;
 import io.vertx.core.buffer.Buffer;
 import io.vertx.core.http.HttpConnection;
+import io.vertx.core.http.impl.http2.codec.Http2ClientConnectionImpl;
+import io.vertx.core.http.impl.http2.codec.Http2ServerConnectionImpl;
 import io.vertx.core.impl.transports.NioTransport;
 import io.vertx.core.internal.CloseFuture;
 import io.vertx.core.internal.VertxInternal;
@@ -35,6 +41,42 @@ public final class VertxInternals {
     return connection instanceof ConnectionBase base
         ? Optional.of(base.channelHandlerContext())
         : Optional.empty();
+  }
+
+  /**
+   * Makes each HTTP/2 stream pass its body straight to Netty's flow controller. Vert.x would hold
+   * it until Netty reports that the stream is writable, and that report does not always come. A
+   * body is already in memory, so waiting saves nothing.
+   */
+  public static void bypassStreamQueues(HttpConnection connection) {
+    ChannelHandlerContext context = findHandlerContext(connection).orElse(null);
+    if (context == null || !(context.handler() instanceof Http2ConnectionHandler handler)) {
+      return;
+    }
+    Http2RemoteFlowController controller = handler.encoder().flowController();
+    controller.listener(null);
+    handler
+        .connection()
+        .addListener(
+            new Http2ConnectionAdapter() {
+              @Override
+              public void onStreamActive(Http2Stream stream) {
+                // Vert.x initializes its flag with this value after the listeners have run.
+                if (!controller.isWritable(stream)) {
+                  context.executor().execute(() -> toggleWritability(connection, stream.id()));
+                }
+              }
+            });
+  }
+
+  private static void toggleWritability(HttpConnection connection, int streamId) {
+    var stream =
+        connection instanceof Http2ServerConnectionImpl server
+            ? server.stream(streamId)
+            : ((Http2ClientConnectionImpl) connection).stream(streamId);
+    if (stream != null) {
+      stream.onWritabilityChanged();
+    }
   }
 
   /** Closes {@code socket}. Its own method would wait until the peer has read the write queue. */

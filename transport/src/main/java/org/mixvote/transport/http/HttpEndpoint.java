@@ -89,8 +89,11 @@ public final class HttpEndpoint implements AutoCloseable {
                     .setMaxWaitQueueSize(MAXIMUM_QUEUED_REQUEST_COUNT))
             // The requests on a failed connection report its failure.
             .withConnectHandler(
-                connection ->
-                    FlushConsolidation.installHandler(connection.exceptionHandler(_ -> {})))
+                connection -> {
+                  FlushConsolidation.installHandler(connection.exceptionHandler(_ -> {}));
+                  WriteFailureGuard.installGuard(connection);
+                  VertxInternals.bypassStreamQueues(connection);
+                })
             .build();
   }
 

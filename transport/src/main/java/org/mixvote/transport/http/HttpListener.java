@@ -178,6 +178,8 @@ public final class HttpListener {
         .connectionHandler(
             connection -> {
               FlushConsolidation.installHandler(connection);
+              WriteFailureGuard.installGuard(connection);
+              VertxInternals.bypassStreamQueues(connection);
               // A client's protocol errors close its connection and must not fill the log.
               connection.exceptionHandler(_ -> {});
             })
