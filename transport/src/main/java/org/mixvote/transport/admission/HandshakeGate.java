@@ -24,6 +24,7 @@ final class HandshakeGate extends SimpleChannelInboundHandler<ByteBuf>
   private final Function<EventLoop, HandshakeQueue> queues;
   private @Nullable ByteBuf pendingBytes;
   private boolean hasStarted;
+  private boolean isEstablished;
 
   HandshakeGate(AcceptedChannel channel, Function<EventLoop, HandshakeQueue> queues) {
     this.channel = channel;
@@ -53,7 +54,9 @@ final class HandshakeGate extends SimpleChannelInboundHandler<ByteBuf>
     pendingBytes =
         (pendingBytes == null ? Unpooled.buffer(bytes.readableBytes()) : pendingBytes)
             .writeBytes(bytes);
-    channel.config().setAutoRead(pendingBytes.readableBytes() < READ_AHEAD_BYTE_COUNT);
+    if (!isEstablished) {
+      channel.config().setAutoRead(pendingBytes.readableBytes() < READ_AHEAD_BYTE_COUNT);
+    }
     if (!isQueued) {
       getQueue().addHandshake(channel.identifyHandshake(), this, hasStarted);
     }
@@ -72,7 +75,11 @@ final class HandshakeGate extends SimpleChannelInboundHandler<ByteBuf>
       var _ = tls.handshakeFuture().addListener(_ -> completeHandshake(tls));
     }
     pendingBytes = null;
-    channel.config().setAutoRead(true);
+    if (isEstablished) {
+      channel.pipeline().remove(this);
+    } else {
+      channel.config().setAutoRead(true);
+    }
     context.fireChannelRead(bytes).fireChannelReadComplete();
   }
 
@@ -83,9 +90,18 @@ final class HandshakeGate extends SimpleChannelInboundHandler<ByteBuf>
 
   /** Runs before the requests that follow the handshake's last message are decoded. */
   private void completeHandshake(SslHandler tls) {
-    if (tls.handshakeFuture().isSuccess()) {
-      channel.completeHandshake(NodeTls.findPeerKey(tls.engine().getSession()));
+    if (!tls.handshakeFuture().isSuccess()) {
+      return;
+    }
+    isEstablished = true;
+    channel.completeHandshake(NodeTls.findPeerKey(tls.engine().getSession()));
+    if (pendingBytes == null) {
       channel.pipeline().remove(this);
+    } else {
+      // These arrived during a task on a worker thread. TLS is not reentrant, so they follow later.
+      getQueue().removeHandshake(this);
+      channel.config().setAutoRead(true);
+      channel.eventLoop().execute(this::processMessages);
     }
   }
 
