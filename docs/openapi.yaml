@@ -415,7 +415,7 @@ components:
               error: {type: string}
               message: {type: string}
     Failure:
-      description: Any route may fail with 500, or with 503 and `Retry-After`
+      description: Any route may fail with 400, 414, 431 or 500, or with 503 and `Retry-After`
       content:
         application/json:
           schema:

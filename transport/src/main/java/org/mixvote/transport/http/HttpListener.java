@@ -185,6 +185,7 @@ public final class HttpListener {
             })
         .exceptionHandler(failure -> LOGGER.debug("connection set-up failed", failure))
         .requestHandler(request -> router.dispatchRequest(request, transferMonitor))
+        .invalidRequestHandler(request -> router.dispatchRequest(request, transferMonitor))
         .listen(address)
         .onSuccess(servers::add)
         .onSuccess(server -> port = server.actualPort());
@@ -194,9 +195,12 @@ public final class HttpListener {
     return new HttpServerOptions(options)
         .setUseAlpn(options.isSsl())
         .setAcceptBacklog(4096)
+        .setMaxInitialLineLength(RequestHeadValidator.MAXIMUM_LINE_BYTE_COUNT)
+        .setMaxHeaderSize(RequestHeadValidator.MAXIMUM_HEADER_BYTE_COUNT)
         .setInitialSettings(
             new Http2Settings()
                 .setMaxConcurrentStreams(MAXIMUM_STREAM_COUNT)
+                .setMaxHeaderListSize(RequestHeadValidator.MAXIMUM_DECODED_BYTE_COUNT)
                 .setInitialWindowSize(HTTP2_WINDOW_BYTE_COUNT))
         .setHttp2ConnectionWindowSize(HTTP2_WINDOW_BYTE_COUNT)
         // By default, 200 resets in 30 s close the connection. A reset frees no handler's permit,

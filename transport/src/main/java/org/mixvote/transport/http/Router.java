@@ -90,10 +90,19 @@ public final class Router {
       if (request.isSSL()) {
         request.response().putHeader("strict-transport-security", "max-age=31536000");
       }
-      if (request.method().equals(HttpMethod.OPTIONS)) {
-        exchange.sendResponse(createPreflightResponse());
-        return;
+    }
+    Optional<HttpStatusException> headError = RequestHeadValidator.findError(request);
+    if (headError.isPresent()) {
+      exchange.sendResponse(headError.get().toResponse());
+      if (request.decoderResult().isFailure()) {
+        // The decoder has lost the request's boundaries, and discards all further bytes.
+        request.connection().close();
       }
+      return;
+    }
+    if (allowsCrossOriginRequests && request.method().equals(HttpMethod.OPTIONS)) {
+      exchange.sendResponse(createPreflightResponse());
+      return;
     }
     if (isStopping) {
       exchange.sendResponse(
