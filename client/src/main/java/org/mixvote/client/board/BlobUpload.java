@@ -3,6 +3,7 @@ package org.mixvote.client.board;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CancellationException;
@@ -118,14 +119,17 @@ final class BlobUpload {
     }
   }
 
+  /** Retries for {@code timeout}, counted anew after an attempt that delivered a new chunk. */
   private ReplicaSignature retryUpload(HttpCopy replica, int replicaIndex, Duration timeout)
       throws IOException {
     long startNanos = System.nanoTime();
+    BitSet deliveredIndexes = new BitSet();
     for (long delayMillis = INITIAL_RETRY_DELAY_MILLIS;
         ;
         delayMillis = Math.min(2 * delayMillis, MAXIMUM_RETRY_DELAY_MILLIS)) {
+      int deliveredCount = deliveredIndexes.cardinality();
       try {
-        sendChunks(replica, sendDescriptor(replica));
+        sendChunks(replica, sendDescriptor(replica), deliveredIndexes);
         return requestAcknowledgement(replica, replicaIndex);
       } catch (MalformedDataException exception) {
         throw new IOException(
@@ -133,7 +137,9 @@ final class BlobUpload {
                 .formatted(replicaIndex, exception.getMessage()),
             exception);
       } catch (IOException exception) {
-        if (System.nanoTime() - startNanos > timeout.toNanos()) {
+        if (deliveredIndexes.cardinality() > deliveredCount) {
+          startNanos = System.nanoTime();
+        } else if (System.nanoTime() - startNanos > timeout.toNanos()) {
           throw exception;
         }
         Futures.sleep(Duration.ofMillis(delayMillis));
@@ -159,12 +165,14 @@ final class BlobUpload {
     return chunkIndexes;
   }
 
-  private void sendChunks(HttpCopy replica, List<Integer> chunkIndexes) throws IOException {
+  private void sendChunks(HttpCopy replica, List<Integer> chunkIndexes, BitSet deliveredIndexes)
+      throws IOException {
     ReadAhead<byte[]> responses =
         new ReadAhead<>(
             chunkIndexes.size(), WINDOW_SIZE, index -> sendChunk(replica, chunkIndexes.get(index)));
     for (int index = 0; index < chunkIndexes.size(); index++) {
       responses.readItem(index);
+      deliveredIndexes.set(chunkIndexes.get(index));
     }
   }
 
