@@ -101,9 +101,13 @@ final class RoundTimer {
         Math.min(history.computeLimitMillis(), context.getTimeouts().censorshipTimeoutMillis()));
   }
 
+  /** Faulty replicas can make the slowest honest one count, so the margin has the same cap. */
   private long computeMeasuredMillis() {
+    BoardTimeouts timeouts = context.getTimeouts();
+    long durationMillis = heightMillis.getAsLong();
     return Math.max(
-        context.getTimeouts().roundTimeoutMillis(), DURATION_MULTIPLIER * heightMillis.getAsLong());
+        Math.max(timeouts.roundTimeoutMillis(), durationMillis),
+        Math.min(DURATION_MULTIPLIER * durationMillis, timeouts.censorshipTimeoutMillis()));
   }
 
   private long computePacingMillis() {

@@ -206,6 +206,7 @@ public final class ReplicaCore {
   private void onBlockApplied(CertifiedBlock decided) {
     peers.recordCertificate(decided);
     long oldestSendMillis = submissions.onBlockApplied(decided.block());
+    forwardReceiver.onBlockApplied();
     leaderMonitor.recordBlock(decided.block(), oldestSendMillis, consensus.getVerificationMillis());
     rejoin.onBlockApplied(decided.block());
     consensus.startNextHeight(decided.block());

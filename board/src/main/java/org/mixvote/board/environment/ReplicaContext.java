@@ -1,6 +1,8 @@
 package org.mixvote.board.environment;
 
 import java.util.List;
+import java.util.NavigableMap;
+import java.util.TreeMap;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.mixvote.board.message.Block;
@@ -29,6 +31,7 @@ public final class ReplicaContext {
   private final BoardStore store;
   private final List<TokenBucket> signatureBudgets;
   private final MovingMedian fsyncMillis = new MovingMedian();
+  private final NavigableMap<Long, Long> recentFsyncMillisByEnd = new TreeMap<>();
   private long nextDeadlineMillis = Long.MAX_VALUE;
 
   public ReplicaContext(
@@ -84,12 +87,27 @@ public final class ReplicaContext {
   public void syncStore() {
     long startMillis = getNowMillis();
     store.sync();
-    fsyncMillis.addSample(getNowMillis() - startMillis);
+    long endMillis = getNowMillis();
+    fsyncMillis.addSample(endMillis - startMillis);
+    recentFsyncMillisByEnd.headMap(endMillis - getTimeouts().censorshipTimeoutMillis()).clear();
+    recentFsyncMillisByEnd.merge(endMillis, endMillis - startMillis, Math::max);
   }
 
   /** Returns the median duration of recent fsyncs. */
   public long getFsyncMillis() {
     return fsyncMillis.getValue();
+  }
+
+  /**
+   * Returns that median as far as an fsync within the last censorship timeout confirms it. A
+   * replica that awaits a proposal makes no fsync, so the median alone can describe a disk that has
+   * recovered.
+   */
+  public long getConfirmedFsyncMillis() {
+    long oldestEndMillis = getNowMillis() - getTimeouts().censorshipTimeoutMillis();
+    return Math.min(
+        getFsyncMillis(),
+        recentFsyncMillisByEnd.tailMap(oldestEndMillis).values().stream().reduce(0L, Math::max));
   }
 
   /** Returns the time allowed for sending and storing {@code block}: a round timeout if full. */

@@ -137,7 +137,7 @@ public final class PeerProber {
         context.getNowMillis(),
         context.getHost().getWallTimeMillis(),
         measurements.get(peerIndex).beginProbe(),
-        Math.clamp(context.getFsyncMillis(), 0, Integer.MAX_VALUE),
+        Math.clamp(context.getConfirmedFsyncMillis(), 0, Integer.MAX_VALUE),
         Math.clamp(heightMillis, 0, Integer.MAX_VALUE),
         suspectedLeaderIndex);
   }
@@ -146,7 +146,9 @@ public final class PeerProber {
     long previousHeightMillis = heightMillis;
     long delayMillis = selectQuorumValue(PeerMeasurements::findRoundTripMillis) / 2;
     long fsyncMillis =
-        Math.max(context.getFsyncMillis(), selectQuorumValue(PeerMeasurements::findFsyncMillis));
+        Math.max(
+            context.getConfirmedFsyncMillis(),
+            selectQuorumValue(PeerMeasurements::findFsyncMillis));
     heightMillis = STEP_COUNT_PER_HEIGHT * (delayMillis + fsyncMillis);
     // A silent peer counts as the slowest, so a replica that the quorum needs is never slow.
     LongStream claims =

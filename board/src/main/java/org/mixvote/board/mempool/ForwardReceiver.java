@@ -11,7 +11,6 @@ import java.util.function.Function;
 import java.util.stream.Stream;
 import org.mixvote.board.environment.PeerTable;
 import org.mixvote.board.environment.ReplicaContext;
-import org.mixvote.board.environment.TokenBucket;
 import org.mixvote.board.message.Forward;
 import org.mixvote.board.state.Entry;
 import org.mixvote.board.state.Rejection;
@@ -27,7 +26,6 @@ public final class ForwardReceiver {
   private static final int SMALL_SHARE_COST = 64;
   private static final int LARGE_SHARE_COST = 512;
   private static final long PENALTY_MILLIS = 60_000;
-  private static final int REJECTED_COST_PER_SECOND = 128;
 
   private record Arrival(Entry entry, int peerIndex, boolean isAged, long timeMillis) {}
 
@@ -36,12 +34,17 @@ public final class ForwardReceiver {
   private final Preverifier preverifier;
   private final PeerTable peers;
   private final Submissions submissions;
-  private final List<TokenBucket> rejectionBudgets;
   private final List<Queue<Arrival>> queues;
   private final List<Arrival> smallBatch = new ArrayList<>();
   private final List<Arrival> largeBatch = new ArrayList<>();
 
-  /** Each covers a peer's queue and its part of the running batches. */
+  /**
+   * Entries that the state rejects. Their sender may be a block ahead, and would blame the leader
+   * for a dropped one. They stay outside the mempool, whose entries are forwarded and previewed.
+   */
+  private final List<Arrival> deferredArrivals = new ArrayList<>();
+
+  /** Each covers a peer's queue, its part of the running batches and its deferred entries. */
   private final List<Quota> quotas;
 
   private final long[] penaltyEndMillis;
@@ -57,8 +60,6 @@ public final class ForwardReceiver {
     this.preverifier = preverifier;
     this.peers = peers;
     this.submissions = submissions;
-    this.rejectionBudgets =
-        context.createPerReplica(() -> new TokenBucket(REJECTED_COST_PER_SECOND));
     this.queues = context.createPerReplica(ArrayDeque::new);
     this.quotas = context.createPerReplica(() -> new Quota(context.getLimits()));
     this.penaltyEndMillis = new long[context.getReplicaCount()];
@@ -91,6 +92,17 @@ public final class ForwardReceiver {
             .distinct()
             .count();
     return peerCount >= context.getIdentity().getWeakQuorumSize();
+  }
+
+  /** Admits the deferred entries that the new block has made valid, and drops the others. */
+  public void onBlockApplied() {
+    for (Arrival arrival : deferredArrivals) {
+      quotas.get(arrival.peerIndex()).release(arrival.entry());
+      if (isUnknown(arrival.entry())) {
+        tryAdmit(arrival);
+      }
+    }
+    deferredArrivals.clear();
   }
 
   public void runStep() {
@@ -131,8 +143,9 @@ public final class ForwardReceiver {
         // An entry may have been logged or submitted while its batch was being verified.
         if (checkedEntries.contains(arrival.entry())
             && isUnknown(arrival.entry())
-            && tryAdmit(arrival)) {
-          mempool.tryAdd(arrival.entry(), arrival.peerIndex(), arrival.isAged());
+            && !tryAdmit(arrival)
+            && quotas.get(arrival.peerIndex()).tryAcquire(arrival.entry())) {
+          deferredArrivals.add(arrival);
         }
       } else if (rejection.isPermanent()) {
         penalizePeer(arrival.peerIndex());
@@ -141,15 +154,13 @@ public final class ForwardReceiver {
     batch.clear();
   }
 
-  /**
-   * An entry that the state rejects may come from a peer that is a block ahead. Only a few are
-   * admitted, because pending entries are forwarded and previewed to other replicas.
-   */
+  /** Returns false if the state rejects the entry. */
   private boolean tryAdmit(Arrival arrival) {
-    return submissions.validateEntry(arrival.entry()).isEmpty()
-        || rejectionBudgets
-            .get(arrival.peerIndex())
-            .tryAcquire(Preverifier.estimateCost(arrival.entry()), context.getNowMillis());
+    boolean isValid = submissions.validateEntry(arrival.entry()).isEmpty();
+    if (isValid) {
+      mempool.tryAdd(arrival.entry(), arrival.peerIndex(), arrival.isAged());
+    }
+    return isValid;
   }
 
   /** An honest peer forwards only entries that passed preverification, which is monotonic. */

@@ -91,7 +91,7 @@ class ForwardingTest {
   }
 
   @Test
-  void onlyAFewEntriesThatTheStateRejectsBecomePending() {
+  void noEntryThatTheStateRejectsBecomesPending() {
     stateMachine.apply(0, createFlood(500, 1));
     receiveEntries(1, createFlood(500, 2));
     host.runNextTask();
@@ -99,7 +99,9 @@ class ForwardingTest {
     receiveEntries(1, List.of(HONEST_ENTRY));
     host.runNextTask();
 
-    assertThat(mempool.getEntryCount()).isEqualTo(128 + 1);
+    assertThat(mempool.getEntryCount()).isOne();
+    receiver.onBlockApplied();
+    assertThat(mempool.getEntryCount()).isOne();
     assertThat(mempool.contains(HONEST_ENTRY)).isTrue();
   }
 

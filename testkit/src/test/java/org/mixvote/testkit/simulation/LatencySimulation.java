@@ -2,12 +2,14 @@ package org.mixvote.testkit.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.BiFunction;
 import java.util.function.Consumer;
 import java.util.function.ToLongFunction;
 import java.util.stream.IntStream;
@@ -59,6 +61,8 @@ final class LatencySimulation implements Instrumentation {
   private final long[] receiveEndMillis = new long[REPLICA_COUNT];
   private final Set<List<Integer>> blockedLinks = new HashSet<>();
   private ToLongFunction<Message> leaderDelayMillis = _ -> 0;
+  private BiFunction<Integer, Message, Optional<Message>> messageFilter =
+      (_, message) -> Optional.of(message);
   private long roundDelayMillis;
   private int submissionCount;
 
@@ -120,6 +124,29 @@ final class LatencySimulation implements Instrumentation {
     roundDelayMillis = delayMillis;
   }
 
+  /** Replaces or drops each message, given its sender's index. */
+  void filterMessages(BiFunction<Integer, Message, Optional<Message>> filter) {
+    messageFilter = filter;
+  }
+
+  void sendMessage(int sourceIndex, int destinationIndex, Message message) {
+    getReplica(sourceIndex).sendMessage(destinationIndex, message);
+  }
+
+  /** Returns an entry that is valid only in a log of at least {@code height} blocks. */
+  static Entry createEntry(int number, long height) {
+    return Entry.of(
+        new ByteWriter()
+            .writeUint8(Byte.MAX_VALUE)
+            .writeUint64(height)
+            .writeUint32(number)
+            .toBytes());
+  }
+
+  List<Block> getBlocks() {
+    return context.logChecker().getBlocks();
+  }
+
   void scheduleChange(long delayMillis, Runnable change) {
     scheduler.scheduleEvent(delayMillis, change);
   }
@@ -154,7 +181,7 @@ final class LatencySimulation implements Instrumentation {
   }
 
   long countLeaderChanges() {
-    List<Block> blocks = context.logChecker().getBlocks();
+    List<Block> blocks = getBlocks();
     return IntStream.range(1, blocks.size())
         .filter(
             height ->
@@ -169,7 +196,9 @@ final class LatencySimulation implements Instrumentation {
   @Override
   public void deliverMessage(ReplicaCore core, int replicaIndex, int senderIndex, Message message) {
     if (!blockedLinks.contains(List.of(senderIndex, replicaIndex))) {
-      core.onMessage(senderIndex, message);
+      messageFilter
+          .apply(senderIndex, message)
+          .ifPresent(filtered -> core.onMessage(senderIndex, filtered));
     }
   }
 
@@ -187,8 +216,7 @@ final class LatencySimulation implements Instrumentation {
             .findFirst()
             .orElse(number % REPLICA_COUNT);
     long startMillis = scheduler.getNowMillis();
-    Entry entry =
-        Entry.of(new ByteWriter().writeUint8(Byte.MAX_VALUE).writeUint32(number).toBytes());
+    Entry entry = createEntry(number, 0);
     getReplica(replicaIndex)
         .submitEntry(
             entry,
@@ -235,6 +263,8 @@ final class LatencySimulation implements Instrumentation {
   }
 
   private static final class AcceptingStateMachine implements StateMachine, Speculation {
+    private long height;
+
     @Override
     public Map<Integer, Rejection> preverify(List<Entry> entries) {
       return Map.of();
@@ -247,11 +277,15 @@ final class LatencySimulation implements Instrumentation {
 
     @Override
     public Optional<Rejection> tryAppend(Entry entry) {
-      return Optional.empty();
+      return entry.isBoardEntry() || ByteBuffer.wrap(entry.getBytes()).getLong(1) <= height
+          ? Optional.empty()
+          : Optional.of(new Rejection("premature", "the log has " + height + " blocks", false));
     }
 
     @Override
-    public void apply(long firstIndex, List<Entry> entries) {}
+    public void apply(long firstIndex, List<Entry> entries) {
+      height++;
+    }
 
     @Override
     public void close() {}
