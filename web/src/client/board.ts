@@ -25,6 +25,7 @@ import {
   type CredentialRecord,
   type CredentialsContent,
   decodeStatement,
+  isFinal,
   type LoggedBallot,
   type Statement,
 } from "../protocol/statement";
@@ -33,6 +34,7 @@ import { ReplicaPool } from "./replicas";
 
 const RETRACTION_TIMEOUT_MS = 5000;
 const ENTRY_TIME_TIMEOUT_MS = 8000;
+const EMPTY_CHECKPOINT: Checkpoint = { ...EMPTY_TREE, signatures: [] };
 
 /** Statements of f + 1 replicas: with equal content, or of a log that has forked. */
 export interface Agreement {
@@ -50,6 +52,10 @@ interface BoardRequest {
   signal?: AbortSignal;
   /** The checkpoint that the answer must extend; by default the newest verified one. */
   base?: Checkpoint;
+  /** The smallest log size of a statement that is not final; by default the newest verified one. */
+  minimumLogSize?: number;
+  /** Whether statements agree whatever their content, because only their log size is asked. */
+  isLogSizeOnly?: boolean;
   acceptsReceipt?(receipt: Receipt): boolean;
   acceptsStatement(statement: Statement): boolean;
 }
@@ -62,7 +68,7 @@ interface AnswerBody {
 }
 
 export class Board {
-  private newestCheckpoint: Checkpoint = { ...EMPTY_TREE, signatures: [] };
+  private newestCheckpoint: Checkpoint = EMPTY_CHECKPOINT;
 
   constructor(
     readonly election: Election,
@@ -151,7 +157,9 @@ export class Board {
     const answer = await this.requestAnswer({
       path: `/v1/receipts/${logIndex}`,
       acceptsReceipt: (receipt) => receipt.logIndex === logIndex,
-      acceptsStatement: ({ content, logSize }) => content.type === "logSize" && logSize <= logIndex,
+      isLogSizeOnly: true,
+      acceptsStatement: ({ content, logSize }) =>
+        (content.type === "logSize" || isFinal(content)) && logSize <= logIndex,
     });
     if ("entry" in answer) return isBallotEntry(answer.entry) ? answer : undefined;
     getContent(answer, "logSize");
@@ -179,10 +187,39 @@ export class Board {
     });
   }
 
+  /** Each copy of a finished log ends at another tick, possibly before the base checkpoint. */
   private requestAnswer(request: BoardRequest): Promise<Receipt | Agreement> {
+    const controller = new AbortController();
+    const { signal } = controller;
+    request.signal?.addEventListener("abort", () => controller.abort(), { signal });
+    return new Promise<Receipt | Agreement>((resolve, reject) => {
+      let finalAnswer: Promise<void> | undefined;
+      const startFinalRequest = () => {
+        finalAnswer ??= this.requestFinalAnswer({ ...request, signal }).then(resolve, () => {});
+      };
+      this.sendQuery({ ...request, signal }, startFinalRequest).then(resolve, reject);
+    }).finally(() => controller.abort());
+  }
+
+  /** Repeats `request` without its base, once f + 1 replicas have signed that the election is over. */
+  private async requestFinalAnswer(request: BoardRequest): Promise<Receipt | Agreement> {
+    const { statements } = (await this.sendQuery({
+      path: "/v1/credentials/0",
+      signal: request.signal,
+      base: EMPTY_CHECKPOINT,
+      acceptsStatement: ({ content }) => isFinal(content),
+    })) as Agreement;
+    // One of the signers is honest, so the largest of their log sizes covers every ballot.
+    const minimumLogSize = Math.max(...statements.map(({ logSize }) => logSize));
+    return this.sendQuery({ ...request, base: EMPTY_CHECKPOINT, minimumLogSize });
+  }
+
+  private sendQuery(
+    request: BoardRequest,
+    onShorterFinalLog = () => {},
+  ): Promise<Receipt | Agreement> {
     const { election } = this;
-    const { base = this.newestCheckpoint } = request;
-    const minimumLogSize = this.newestCheckpoint.size;
+    const { base = this.newestCheckpoint, minimumLogSize = this.newestCheckpoint.size } = request;
     const nonce = generateRandomBytes(HASH_BYTE_COUNT);
     const claimsByReplica = new Map<number, { claim: string; statement: Statement }>();
 
@@ -207,13 +244,14 @@ export class Board {
       requireCheck(
         equalBytes(statement.nonce, nonce) &&
           statement.clientLogSize === base.size &&
-          statement.logSize >= minimumLogSize &&
+          (statement.logSize >= minimumLogSize || isFinal(statement.content)) &&
           request.acceptsStatement(statement),
         "statement.request",
         "the statement is outdated or answers another request",
       );
       const hasForked = !isConsistent(base, statement.checkpoint, statement.consistencyProof);
-      const claim = hasForked ? "fork" : hex.encode(statement.contentBytes);
+      const content = request.isLogSizeOnly ? "logSize" : hex.encode(statement.contentBytes);
+      const claim = hasForked ? "fork" : content;
       claimsByReplica.set(statement.replicaIndex, { claim, statement });
       const statements = [...claimsByReplica.values()]
         .filter((other) => other.claim === claim)
@@ -233,6 +271,10 @@ export class Board {
         handleResponse(response, url) {
           const body = parseJson<AnswerBody>(response.body);
           if (body.error === "behind") laggingUrls.add(url);
+          if (body.error === "behind_after_outcome") {
+            onShorterFinalLog();
+            return undefined;
+          }
           if (body.receipt) return handleReceipt(body.receipt, body.consistency_proof ?? "");
           requireCheck(body.statement, "response", "expected a receipt or a statement");
           return handleStatement(decodeStatement(election, base64.decode(body.statement)));

@@ -125,6 +125,14 @@ export function decodeStatement(election: Election, bytes: Uint8Array): Statemen
   };
 }
 
+/** Tells whether `content` describes the state after the outcome, when no ballot can be logged. */
+export function isFinal(content: Content): boolean {
+  return (
+    content.type === "credentials" &&
+    (content.stage === "counted" || content.stage === "notCounted")
+  );
+}
+
 /** Tells whether a statement and `receipt` cannot both be true. */
 export function contradictsReceipt(
   election: Election,
@@ -132,7 +140,7 @@ export function contradictsReceipt(
   receipt: Receipt,
 ): boolean {
   const ballot = decodeBallot(receipt.entry);
-  const coversReceipt = logSize > receipt.logIndex;
+  const coversReceipt = logSize > receipt.logIndex || isFinal(content);
   if (content.type === "absence") {
     return (
       equalBytes(content.ballotHash, ballot.hash) &&

@@ -76,6 +76,21 @@ export class MockBoard {
     return this.formatReceipt(this.entries.length - 1);
   }
 
+  /** Returns an independent board with the same log and stage, for the default manifest. */
+  copyLog(): MockBoard {
+    const copy = new MockBoard(this.election.replicaKeys.length);
+    copy.entries.push(...this.entries.slice(1));
+    this.currentBallots.forEach((ballot, rollIndex) => copy.currentBallots.set(rollIndex, ballot));
+    copy.stage = this.stage;
+    return copy;
+  }
+
+  /** Appends an entry that is no ballot, and returns the receipt at `logIndex` in the longer log. */
+  appendTick(logIndex: number): string {
+    this.entries.push(Uint8Array.of(0, this.entries.length));
+    return this.formatReceipt(logIndex);
+  }
+
   handleRequest(replicaIndex: number, url: URL, body?: Uint8Array): Response {
     const [, route, parameter] = /\/v1\/(\w+)\/?(\w*)/.exec(url.pathname) ?? [];
     if (!route) return new Response(this.manifestText);
@@ -85,6 +100,10 @@ export class MockBoard {
     if (route === "times") return Response.json({ time_ms: BALLOT_TIME_MS });
 
     const clientLogSize = Number(url.searchParams.get("log_size"));
+    if (clientLogSize > this.entries.length) {
+      const error = PHASES[this.stage] === "finished" ? "behind_after_outcome" : "behind";
+      return Response.json({ error }, { status: 503 });
+    }
     const encodeProof = () =>
       encodeList(clientLogSize ? this.proveConsistency(clientLogSize, 0, this.entries.length) : []);
     const sendReceipt = (logIndex: number) =>

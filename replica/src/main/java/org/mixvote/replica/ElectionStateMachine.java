@@ -67,6 +67,11 @@ public final class ElectionStateMachine implements StateMachine {
     snapshotListener.accept(state.getSnapshot());
   }
 
+  @Override
+  public boolean isFinal() {
+    return state.getSnapshot().getOutcome().isPresent();
+  }
+
   private static List<byte[]> extractBytes(List<Entry> entries) {
     return entries.stream().map(Entry::getBytes).toList();
   }

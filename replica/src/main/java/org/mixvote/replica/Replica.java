@@ -200,9 +200,15 @@ public final class Replica implements AutoCloseable {
     resources.addResource(duties);
     api.addCounter("shares_checked", () -> duties.hasCheckedShares() ? 1 : 0);
     Supplier<ElectionStatus> status =
-        () -> reporter.buildStatus(state.getSnapshot(), board.getStatus(), api.collectCounters());
+        () ->
+            reporter.buildStatus(
+                finalLog.selectReportedSnapshot(board, state.getSnapshot()),
+                board.getStatus(),
+                api.collectCounters());
     monitor.startMonitoring(
-        duties.getTrustee(), directory, new ReplicaAdmin(board, status, listener, configuration));
+        duties.getTrustee(),
+        directory,
+        new ReplicaAdmin(board, finalLog, status, listener, configuration));
     LOGGER.info(
         "replica {} of election {} serves {}",
         configuration.getReplicaIndex(),

@@ -10,6 +10,7 @@ import org.mixvote.board.state.Participation;
 import org.mixvote.client.status.ElectionStatus;
 import org.mixvote.client.status.Health;
 import org.mixvote.common.Directories;
+import org.mixvote.replica.api.FinalLog;
 import org.mixvote.replica.status.Availability;
 import org.mixvote.replica.status.BoardMetrics;
 import org.mixvote.transport.http.HttpStatusException;
@@ -30,16 +31,19 @@ public final class ReplicaAdmin implements AdminExtension {
   private static final int MAXIMUM_STATUS_REQUEST_COUNT = 16;
 
   private final Board board;
+  private final FinalLog finalLog;
   private final Supplier<ElectionStatus> statusSource;
   private final PublicListener publicListener;
   private final ReplicaConfiguration configuration;
 
   ReplicaAdmin(
       Board board,
+      FinalLog finalLog,
       Supplier<ElectionStatus> statusSource,
       PublicListener publicListener,
       ReplicaConfiguration configuration) {
     this.board = board;
+    this.finalLog = finalLog;
     this.statusSource = statusSource;
     this.publicListener = publicListener;
     this.configuration = configuration;
@@ -51,6 +55,11 @@ public final class ReplicaAdmin implements AdminExtension {
    */
   public static Path getSnapshotDirectory(Path dataDirectory) {
     return dataDirectory.resolve("backup-snapshot");
+  }
+
+  @Override
+  public boolean isServingFinalLog() {
+    return finalLog.isCertified(board);
   }
 
   @Override

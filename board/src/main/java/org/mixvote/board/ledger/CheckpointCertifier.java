@@ -77,6 +77,17 @@ public final class CheckpointCertifier {
     }
   }
 
+  /** Stores and publishes a verified checkpoint of this log that exceeds the certified size. */
+  public void saveCheckpoint(CertifiedCheckpoint checkpoint) {
+    context.getStore().writeCheckpoint(checkpoint);
+    // Only a final log is served after a restart without a newer checkpoint.
+    if (ledger.isFinal()) {
+      context.syncStore();
+    }
+    certified = Optional.of(checkpoint);
+    context.getHost().onCheckpointCertified(checkpoint);
+  }
+
   public void onPeerConnected(int peerIndex) {
     context.getHost().sendMessage(peerIndex, heartbeat);
   }
@@ -141,14 +152,10 @@ public final class CheckpointCertifier {
     candidate.signatures.put(signature.replicaIndex(), signature);
     if (candidate.checkpoint.size() > getCertifiedSize()
         && candidate.signatures.size() >= context.getQuorumSize()) {
-      CertifiedCheckpoint checkpoint =
-          new CertifiedCheckpoint(candidate.checkpoint, List.copyOf(candidate.signatures.values()));
-      // No fsync: the entries are durable, and a restart serves no client before a newer
-      // checkpoint.
-      context.getStore().writeCheckpoint(checkpoint);
-      certified = Optional.of(checkpoint);
       lastCertificationMillis = context.getNowMillis();
-      context.getHost().onCheckpointCertified(checkpoint);
+      saveCheckpoint(
+          new CertifiedCheckpoint(
+              candidate.checkpoint, List.copyOf(candidate.signatures.values())));
     }
   }
 

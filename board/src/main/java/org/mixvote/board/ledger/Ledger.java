@@ -87,6 +87,11 @@ public final class Ledger {
     return root;
   }
 
+  /** See {@link StateMachine#isFinal}. */
+  public boolean isFinal() {
+    return stateMachine.isFinal();
+  }
+
   public long getLastTickMillis() {
     return lastTickMillis;
   }

@@ -45,6 +45,11 @@ public final class NonceRateLimiter implements StateMachine {
   }
 
   @Override
+  public boolean isFinal() {
+    return delegate.isFinal();
+  }
+
+  @Override
   public void replay(long firstIndex, List<Entry> entries) {
     delegate.replay(firstIndex, entries);
     recordBlock(entries);

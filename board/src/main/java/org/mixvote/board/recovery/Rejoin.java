@@ -32,6 +32,10 @@ import org.mixvote.tlog.checkpoint.CertifiedCheckpoint;
  * votes is above that block.
  */
 public final class Rejoin {
+  /** Asks only for a peer's checkpoint: no start has this nonce. */
+  private static final JoinRequest CHECKPOINT_REQUEST =
+      new JoinRequest(Hash.fromBytes(new byte[Hash.BYTE_COUNT]));
+
   private final ReplicaContext context;
   private final Ledger ledger;
   private final PeerTable peers;
@@ -49,6 +53,7 @@ public final class Rejoin {
   private boolean hasCaughtUp;
   private long nextRequestMillis;
   private long nextNonceMillis;
+  private long nextCheckpointRequestMillis;
 
   /** Starts rejoining with a {@code nonce} that no earlier start of this replica has used. */
   public Rejoin(
@@ -93,6 +98,10 @@ public final class Rejoin {
   }
 
   public void onReply(int peerIndex, JoinReply reply) {
+    if (reply.nonce().equals(CHECKPOINT_REQUEST.nonce())) {
+      reply.checkpoint().ifPresent(checkpoint -> adoptCheckpoint(peerIndex, checkpoint));
+      return;
+    }
     if (!reply.nonce().equals(request.nonce())
         || repliedPeers.get(peerIndex)
         || !context.tryChargeSignatures(peerIndex, context.getReplicaCount() + 1)
@@ -140,6 +149,28 @@ public final class Rejoin {
         && context.pollDeadline(nextNonceMillis)) {
       nextNonceMillis = context.getNowMillis() + intervalMillis;
       context.getHost().broadcastMessage(new Forward(false, List.of(nonceEntry)));
+    }
+    if (lacksFinalCheckpoint() && context.pollDeadline(nextCheckpointRequestMillis)) {
+      nextCheckpointRequestMillis = context.getNowMillis() + intervalMillis;
+      context.getHost().broadcastMessage(CHECKPOINT_REQUEST);
+    }
+  }
+
+  /** Without a quorum, only a peer's stored checkpoint can certify the fetched blocks. */
+  private boolean lacksFinalCheckpoint() {
+    return ledger.isFinal()
+        && certifier.getCertifiedSize() < ledger.getSize()
+        && !certifier.hasRecentCheckpoint();
+  }
+
+  private void adoptCheckpoint(int peerIndex, CertifiedCheckpoint checkpoint) {
+    if (lacksFinalCheckpoint()
+        && checkpoint.getSize() > certifier.getCertifiedSize()
+        && checkpoint.getSize() <= ledger.getSize()
+        && context.tryChargeSignatures(peerIndex, context.getReplicaCount())
+        && isValidCheckpoint(checkpoint)) {
+      verifyRoot(checkpoint);
+      certifier.saveCheckpoint(checkpoint);
     }
   }
 

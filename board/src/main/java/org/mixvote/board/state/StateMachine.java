@@ -29,4 +29,12 @@ public interface StateMachine {
   default void replay(long firstIndex, List<Entry> entries) {
     apply(firstIndex, entries);
   }
+
+  /**
+   * Returns whether the applied state must stay available to clients without a quorum, which may
+   * then never certify another checkpoint. Called on the consensus thread.
+   */
+  default boolean isFinal() {
+    return false;
+  }
 }

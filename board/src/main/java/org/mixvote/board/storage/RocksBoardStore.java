@@ -104,8 +104,7 @@ public final class RocksBoardStore implements BoardStore, AutoCloseable {
 
   @Override
   public Optional<CertifiedCheckpoint> readCheckpoint() {
-    return StoredRecords.findRecord(
-        contents.database(), StoreKey.CHECKPOINT, CertifiedCheckpoint::decode);
+    return readCheckpointOf(contents.database());
   }
 
   @Override
@@ -190,6 +189,10 @@ public final class RocksBoardStore implements BoardStore, AutoCloseable {
         .orElse(DiskStatus.STALE);
   }
 
+  private static Optional<CertifiedCheckpoint> readCheckpointOf(Database database) {
+    return StoredRecords.findRecord(database, StoreKey.CHECKPOINT, CertifiedCheckpoint::decode);
+  }
+
   private Contents openContents(boolean isAdopting) throws IOException {
     DurableFiles.createDirectories(directory.getDatabasePath());
     Database database = Database.open(directory.getDatabasePath());
@@ -246,6 +249,7 @@ public final class RocksBoardStore implements BoardStore, AutoCloseable {
     Contents rebuilt = openContents(false);
     try {
       salvageBlocks(damagedPath, rebuilt.log(), maximumBlockCount);
+      salvageCheckpoint(damagedPath, rebuilt);
       rebuilt.database().sync();
     } catch (IOException | RuntimeException exception) {
       rebuilt.database().close();
@@ -256,6 +260,24 @@ public final class RocksBoardStore implements BoardStore, AutoCloseable {
         rebuilt.log().getBlockCount(),
         damagedPath);
     return rebuilt;
+  }
+
+  /** Keeps the certified checkpoint if the salvaged blocks have its root. */
+  private static void salvageCheckpoint(Path damagedPath, Contents rebuilt) {
+    try (Database damaged = Database.openForSalvage(damagedPath)) {
+      readCheckpointOf(damaged)
+          .filter(checkpoint -> checkpoint.getSize() <= rebuilt.log().getSize())
+          .filter(
+              checkpoint ->
+                  MerkleProofs.computeRoot(rebuilt.log(), checkpoint.getSize())
+                      .equals(checkpoint.getRoot()))
+          .ifPresent(
+              checkpoint ->
+                  StoredRecords.writeRecord(
+                      rebuilt.database(), StoreKey.CHECKPOINT, checkpoint::encode));
+    } catch (DamagedStoreException damage) {
+      LOGGER.warn("Cannot salvage the checkpoint: {}", damage.getMessage());
+    }
   }
 
   private void salvageBlocks(Path damagedPath, StoredLog destination, long maximumBlockCount)

@@ -19,6 +19,9 @@ import org.mixvote.board.state.StateMachine;
 
 /** Accepts one entry "key=value" for each key. The value "forged" fails preverification. */
 public final class WriteOnceStateMachine implements StateMachine {
+  /** The state is final once this key has a value. */
+  public static final String FINAL_KEY = "final";
+
   private final Set<String> writtenKeys = new HashSet<>();
   private final List<Entry> appliedEntries = Collections.synchronizedList(new ArrayList<>());
   private int verifiedBlockCount;
@@ -80,6 +83,11 @@ public final class WriteOnceStateMachine implements StateMachine {
     entries.stream()
         .filter(entry -> !entry.isBoardEntry())
         .forEach(entry -> assertThat(writtenKeys.add(parseKey(entry))).isTrue());
+  }
+
+  @Override
+  public boolean isFinal() {
+    return writtenKeys.contains(FINAL_KEY);
   }
 
   private static String parseKey(Entry entry) {

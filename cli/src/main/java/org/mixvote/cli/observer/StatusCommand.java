@@ -42,7 +42,10 @@ public final class StatusCommand implements Callable<Integer> {
 
   @Option(
       names = "--require-ready",
-      description = "Exit 1 after an alarm, or unless every threshold survives one more failure.")
+      description = {
+        "Exit 1 after an alarm, or unless every threshold survives one more failure.",
+        "After the outcome, exit 1 unless enough replicas answer receipt checks."
+      })
   boolean isReadinessRequired;
 
   @Mixin OutputOptions output;

@@ -6,6 +6,7 @@ import java.util.Optional;
 import java.util.TreeMap;
 import java.util.function.Predicate;
 import org.mixvote.client.statement.AnswerBody;
+import org.mixvote.client.statement.LogSizeStatement;
 import org.mixvote.client.statement.SignedStatement;
 import org.mixvote.client.statement.StatementContext;
 import org.mixvote.common.Hash;
@@ -34,12 +35,38 @@ final class AnswerCollector implements ReplyCollector<Answer> {
     long getLogSize() {
       return baseCheckpoint.map(CertifiedCheckpoint::getSize).orElse(0L);
     }
+
+    /**
+     * Replaces the base checkpoint by the final statements {@code outcome}. One of their signers is
+     * honest, so the largest of their log sizes covers every ballot.
+     */
+    Expectation afterOutcome(Answer.Agreed outcome) {
+      long finalLogSize =
+          outcome.statements().stream()
+              .mapToLong(signed -> signed.context().logSize())
+              .max()
+              .orElseThrow();
+      return new Expectation(
+          Optional.empty(),
+          nonce,
+          receiptFilter,
+          statementFilter.and(
+              signed ->
+                  signed.statement().isFinal() || signed.context().logSize() >= finalLogSize));
+    }
   }
 
   private record Claim(SignedStatement signed, boolean extendsBase) {
     boolean agreesWith(Claim other) {
       return extendsBase == other.extendsBase
-          && signed.statement().equals(other.signed.statement());
+          && (signed.statement().equals(other.signed.statement())
+              || isLogSizeOnly()
+              || other.isLogSizeOnly());
+    }
+
+    /** A query that accepts such a statement asks only where the log ends. */
+    private boolean isLogSizeOnly() {
+      return signed.statement() instanceof LogSizeStatement;
     }
   }
 

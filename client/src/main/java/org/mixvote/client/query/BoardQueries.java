@@ -33,10 +33,21 @@ import org.mixvote.transport.http.Response;
  * no round trip of its own.
  */
 public final class BoardQueries {
+  /** A replica's reply if its log holds the outcome, but is shorter than the client's. */
+  public static final String FINAL_LOG_ERROR_CODE = "behind_after_outcome";
+
   /** Longer than a replica holds a request, so that the replica normally ends an attempt. */
   private static final Duration ATTEMPT_TIMEOUT = Duration.ofSeconds(25);
 
   private static final int MAXIMUM_RESPONSE_BYTE_COUNT = 256 * 1024;
+
+  /** A request that can be sent with any base checkpoint. */
+  private record Query(
+      QueryKind kind,
+      Function<Expectation, Function<HttpEndpoint, CompletableFuture<Response>>> senderFactory,
+      int initialRequestCount,
+      Duration timeout,
+      Consumer<Attempt> attemptListener) {}
 
   private final ReplicaPool pool;
   private final CheckpointVerifier verifier;
@@ -61,14 +72,18 @@ public final class BoardQueries {
                 signed.statement() instanceof AbsenceStatement absence
                     && absence.ballotHash().equals(ballotHash)
                     && absence.refusal().isPresent());
-    String path = "/v1/ballots?log_size=" + expectation.getLogSize();
     return runQuery(
-        QueryKind.SUBMISSION,
-        endpoint -> endpoint.post(path, entry, MAXIMUM_RESPONSE_BYTE_COUNT, ATTEMPT_TIMEOUT),
-        expectation,
-        1,
-        timeout,
-        attemptListener);
+        new Query(
+            QueryKind.SUBMISSION,
+            expected -> {
+              String path = "/v1/ballots?log_size=" + expected.getLogSize();
+              return endpoint ->
+                  endpoint.post(path, entry, MAXIMUM_RESPONSE_BYTE_COUNT, ATTEMPT_TIMEOUT);
+            },
+            1,
+            timeout,
+            attemptListener),
+        expectation);
   }
 
   /**
@@ -94,7 +109,7 @@ public final class BoardQueries {
             Optional.empty(),
             receipt -> receipt.getIndex() == logIndex,
             signed ->
-                signed.statement() instanceof LogSizeStatement
+                (signed.statement() instanceof LogSizeStatement || signed.statement().isFinal())
                     && signed.context().logSize() <= logIndex);
     return fetchAnswer("/v1/receipts/" + logIndex, expectation, 1, timeout);
   }
@@ -138,78 +153,113 @@ public final class BoardQueries {
 
   private CompletableFuture<Answer> fetchAnswer(
       String resourcePath, Expectation expectation, int initialRequestCount, Duration timeout) {
-    return runQuery(
+    return runQuery(createLookup(resourcePath, initialRequestCount, timeout), expectation);
+  }
+
+  private static Query createLookup(
+      String resourcePath, int initialRequestCount, Duration timeout) {
+    return new Query(
         QueryKind.LOOKUP,
-        createLookup(resourcePath, expectation),
-        expectation,
+        expectation -> {
+          String path =
+              resourcePath
+                  + "?log_size="
+                  + expectation.getLogSize()
+                  + "&nonce="
+                  + expectation.nonce().toHex();
+          return endpoint -> endpoint.get(path, MAXIMUM_RESPONSE_BYTE_COUNT, ATTEMPT_TIMEOUT);
+        },
         initialRequestCount,
         timeout,
         _ -> {});
   }
 
-  private static Function<HttpEndpoint, CompletableFuture<Response>> createLookup(
-      String resourcePath, Expectation expectation) {
-    String path =
-        resourcePath
-            + "?log_size="
-            + expectation.getLogSize()
-            + "&nonce="
-            + expectation.nonce().toHex();
-    return endpoint -> endpoint.get(path, MAXIMUM_RESPONSE_BYTE_COUNT, ATTEMPT_TIMEOUT);
-  }
-
   /**
    * At most f replicas can lag behind a checkpoint, so f + 1 such replies start the rollback check.
    */
-  private CompletableFuture<Answer> runQuery(
-      QueryKind kind,
-      Function<HttpEndpoint, CompletableFuture<Response>> sender,
-      Expectation expectation,
-      int initialRequestCount,
-      Duration timeout,
-      Consumer<Attempt> attemptListener) {
+  private CompletableFuture<Answer> runQuery(Query query, Expectation expectation) {
     Set<URI> laggingReplicas = ConcurrentHashMap.newKeySet();
     CompletableFuture<CertifiedCheckpoint> missingCheckpoint = new CompletableFuture<>();
+    CompletableFuture<Void> finalLogReply = new CompletableFuture<>();
     Consumer<Attempt> lagListener =
         attempt -> {
-          if (attempt.outcome().equals("behind")
+          if (attempt.outcome().equals(FINAL_LOG_ERROR_CODE)) {
+            finalLogReply.complete(null);
+          } else if (attempt.outcome().equals("behind")
               && laggingReplicas.add(attempt.replicaUrl())
               && laggingReplicas.size() >= verifier.getIdentity().getWeakQuorumSize()) {
             expectation.baseCheckpoint().ifPresent(missingCheckpoint::complete);
           }
         };
-    CompletableFuture<Answer> answer =
-        pool.runQuery(
-            kind,
-            sender,
-            new AnswerCollector(verifier, expectation, initialRequestCount),
-            timeout,
-            attemptListener.andThen(lagListener));
-    var _ = missingCheckpoint.thenAccept(checkpoint -> failOnRollback(answer, checkpoint, timeout));
+    CompletableFuture<Answer> answer = sendQuery(query, expectation, lagListener);
+    var _ =
+        missingCheckpoint.thenAccept(
+            checkpoint -> failOnRollback(answer, checkpoint, query.timeout()));
+    var _ = finalLogReply.thenRun(() -> completeFromFinalLog(answer, query, expectation));
     return answer.thenApply(this::recordCheckpoint);
+  }
+
+  private CompletableFuture<Answer> sendQuery(
+      Query query, Expectation expectation, Consumer<Attempt> lagListener) {
+    return pool.runQuery(
+        query.kind(),
+        query.senderFactory().apply(expectation),
+        new AnswerCollector(verifier, expectation, query.initialRequestCount()),
+        query.timeout(),
+        query.attemptListener().andThen(lagListener));
+  }
+
+  /** Sends a lookup without a base checkpoint, and cancels it once {@code answer} is complete. */
+  private CompletableFuture<Answer.Agreed> collectStatements(
+      CompletableFuture<Answer> answer,
+      String resourcePath,
+      Hash nonce,
+      Predicate<SignedStatement> statementFilter,
+      Duration timeout) {
+    CompletableFuture<Answer> statements =
+        sendQuery(
+            createLookup(resourcePath, verifier.getIdentity().getWeakQuorumSize(), timeout),
+            new Expectation(Optional.empty(), nonce, _ -> false, statementFilter),
+            _ -> {});
+    var _ = answer.whenComplete((_, _) -> statements.cancel(false));
+    return statements.thenApply(Answer.Agreed.class::cast);
+  }
+
+  /**
+   * Each copy of a finished log ends at another tick, possibly before the base checkpoint. Once f +
+   * 1 replicas have signed that the election is over, the query is repeated without that base.
+   */
+  private void completeFromFinalLog(
+      CompletableFuture<Answer> answer, Query query, Expectation expectation) {
+    var _ =
+        collectStatements(
+                answer,
+                "/v1/credentials/0",
+                Hash.generateNonce(),
+                signed -> signed.statement().isFinal(),
+                query.timeout())
+            .thenAccept(
+                outcome -> {
+                  CompletableFuture<Answer> finalAnswer =
+                      sendQuery(query, expectation.afterOutcome(outcome), _ -> {});
+                  var _ = finalAnswer.thenAccept(answer::complete);
+                  var _ = answer.whenComplete((_, _) -> finalAnswer.cancel(false));
+                });
   }
 
   /** Asks for retractions of {@code checkpoint} until {@code answer} is complete; f + 1 fail it. */
   private void failOnRollback(
       CompletableFuture<Answer> answer, CertifiedCheckpoint checkpoint, Duration timeout) {
-    Expectation expectation =
-        new Expectation(
-            Optional.empty(),
-            Rollback.computeNonce(checkpoint),
-            _ -> false,
-            signed -> Rollback.isRetraction(checkpoint, signed));
-    CompletableFuture<Answer> retractions =
-        pool.runQuery(
-            createLookup("/v1/receipts/" + (checkpoint.getSize() - 1), expectation),
-            new AnswerCollector(verifier, expectation, verifier.getIdentity().getWeakQuorumSize()),
-            timeout,
-            _ -> {});
     var _ =
-        retractions.thenAccept(
-            agreed ->
-                answer.completeExceptionally(
-                    new SignedForkException(checkpoint, (Answer.Agreed) agreed)));
-    var _ = answer.whenComplete((_, _) -> retractions.cancel(false));
+        collectStatements(
+                answer,
+                "/v1/receipts/" + (checkpoint.getSize() - 1),
+                Rollback.computeNonce(checkpoint),
+                signed -> Rollback.isRetraction(checkpoint, signed),
+                timeout)
+            .thenAccept(
+                agreed ->
+                    answer.completeExceptionally(new SignedForkException(checkpoint, agreed)));
   }
 
   private synchronized Answer recordCheckpoint(Answer answer) {

@@ -16,7 +16,8 @@ final class Contradictions {
   /** Returns the claim of {@code signed} that contradicts {@code receipt}, if there is one. */
   static Optional<String> findContradiction(
       Manifest manifest, BallotReceipt receipt, SignedStatement signed) {
-    boolean coversReceipt = signed.context().logSize() > receipt.getLogIndex();
+    boolean coversReceipt =
+        signed.context().logSize() > receipt.getLogIndex() || signed.statement().isFinal();
     if (signed.statement() instanceof AbsenceStatement absence
         && absence.ballotHash().equals(receipt.getBallotHash())) {
       if (absence.refusal().isPresent()) {

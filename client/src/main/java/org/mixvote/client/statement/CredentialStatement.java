@@ -43,6 +43,11 @@ public record CredentialStatement(
   }
 
   @Override
+  public boolean isFinal() {
+    return pollState.hasOutcome();
+  }
+
+  @Override
   public void encode(ByteWriter writer) {
     pollState.encode(writer.writeUint8(TYPE));
     writer

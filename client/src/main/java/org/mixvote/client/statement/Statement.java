@@ -12,6 +12,11 @@ public sealed interface Statement permits AbsenceStatement, CredentialStatement,
   /** Writes the type byte and the content. */
   void encode(ByteWriter writer);
 
+  /** Tells whether this describes the state after the outcome, when no ballot can be logged. */
+  default boolean isFinal() {
+    return false;
+  }
+
   static Statement decode(ByteReader reader) {
     int type = reader.readUint8();
     return switch (type) {

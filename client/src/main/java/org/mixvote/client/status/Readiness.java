@@ -6,7 +6,10 @@ import java.util.Objects;
 import org.mixvote.client.status.Health.NodeHealth;
 import org.mixvote.election.participant.TrusteeId;
 
-/** Decides from one replica's status whether the election would survive one more failure. */
+/**
+ * Decides from one replica's status whether the election would survive one more failure or, after
+ * the outcome, whether voters can check their receipts.
+ */
 public final class Readiness {
   private Readiness() {}
 
@@ -16,6 +19,9 @@ public final class Readiness {
     Health health = status.health();
     if (status.result() == null && !status.replica().availability().equals("ready")) {
       problems.add("the source is not ready");
+    }
+    if (status.result() != null && !canCheckReceipts(health)) {
+      problems.add("too few replicas for receipt checks");
     }
     for (NodeHealth node : health.nodes()) {
       TrusteeId trustee = node.node().toTrustee();
@@ -40,5 +46,13 @@ public final class Readiness {
                             margin.role(),
                             margin.threshold())));
     return problems;
+  }
+
+  /** A receipt check needs the statements of f + 1 of the 3f + 1 replicas. */
+  private static boolean canCheckReceipts(Health health) {
+    List<NodeHealth> replicas =
+        health.nodes().stream().filter(node -> !node.node().toTrustee().isMixer()).toList();
+    return 3 * replicas.stream().filter(node -> node.state() == Health.State.READY).count()
+        >= replicas.size();
   }
 }

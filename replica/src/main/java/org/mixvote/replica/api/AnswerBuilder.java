@@ -9,6 +9,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
 import org.mixvote.board.Board;
 import org.mixvote.client.statement.AnswerBody;
+import org.mixvote.client.statement.LogSizeStatement;
 import org.mixvote.client.statement.SignedStatement;
 import org.mixvote.client.statement.Statement;
 import org.mixvote.client.statement.StatementContext;
@@ -68,7 +69,12 @@ final class AnswerBuilder {
   CompletableFuture<SignedStatement> signStatement(
       Request request, Statement statement, long appliedLogSize, Executor executor) {
     long clientLogSize = FreshnessGate.getClientLogSize(request);
-    long logSize = Math.max(clientLogSize, finalLog.getStatementLogSize(board, appliedLogSize));
+    // A smaller size in a LogSizeStatement could retract a checkpoint that this replica has signed.
+    long statedLogSize =
+        statement instanceof LogSizeStatement
+            ? appliedLogSize
+            : finalLog.getStatementLogSize(board, appliedLogSize);
+    long logSize = Math.max(clientLogSize, statedLogSize);
     Hash nonce =
         request
             .getQueryParameter("nonce")

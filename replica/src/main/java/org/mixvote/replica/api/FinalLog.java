@@ -1,5 +1,6 @@
 package org.mixvote.replica.api;
 
+import java.util.Optional;
 import org.mixvote.board.Board;
 import org.mixvote.election.state.ElectionSnapshot;
 import org.mixvote.tlog.checkpoint.CertifiedCheckpoint;
@@ -10,16 +11,29 @@ import org.mixvote.tlog.checkpoint.CertifiedCheckpoint;
  */
 public final class FinalLog {
   private volatile long outcomeLogSize = Long.MAX_VALUE;
+  private volatile Optional<ElectionSnapshot> lastSnapshotBeforeOutcome = Optional.empty();
 
   /** Records the state after a block. One thread calls this, in log order. */
   public void recordSnapshot(ElectionSnapshot snapshot) {
-    if (snapshot.logSize() < outcomeLogSize && snapshot.getOutcome().isPresent()) {
+    if (snapshot.getOutcome().isEmpty()) {
+      lastSnapshotBeforeOutcome = Optional.of(snapshot);
+    } else if (snapshot.logSize() < outcomeLogSize) {
       outcomeLogSize = snapshot.logSize();
     }
   }
 
   public boolean isCertified(Board board) {
     return getCertifiedSize(board) >= outcomeLogSize;
+  }
+
+  /**
+   * Returns the state to report in a status. It withholds an outcome until its checkpoint is
+   * certified and durable, so a replica that has reported one can serve it after any restart.
+   */
+  public ElectionSnapshot selectReportedSnapshot(Board board, ElectionSnapshot applied) {
+    return applied.getOutcome().isEmpty() || isCertified(board)
+        ? applied
+        : lastSnapshotBeforeOutcome.orElse(applied);
   }
 
   /**

@@ -5,6 +5,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import org.mixvote.board.Board;
 import org.mixvote.board.state.BoardStatus;
+import org.mixvote.client.query.BoardQueries;
 import org.mixvote.election.state.ElectionState;
 import org.mixvote.replica.status.Availability;
 import org.mixvote.tlog.checkpoint.CertifiedCheckpoint;
@@ -41,7 +42,7 @@ final class FreshnessGate {
     return request -> {
       requireReadyBoard();
       long clientLogSize = getClientLogSize(request);
-      return state.getSnapshot().logSize() >= clientLogSize
+      return finalLog.getStatementLogSize(board, state.getSnapshot().logSize()) >= clientLogSize
           ? handler.handle(request)
           : waitForLogSize(request, clientLogSize).thenCompose(_ -> handler.handle(request));
     };
@@ -67,8 +68,9 @@ final class FreshnessGate {
   }
 
   private CompletableFuture<CertifiedCheckpoint> waitForLogSize(Request request, long logSize) {
-    if (!waitingRequests.tryAddItem(
-        request.getClientId(), request, MAXIMUM_WAITING_REQUEST_COUNT)) {
+    if (!board.isReady()
+        || !waitingRequests.tryAddItem(
+            request.getClientId(), request, MAXIMUM_WAITING_REQUEST_COUNT)) {
       throw createBehindException(logSize);
     }
     return board
@@ -81,7 +83,7 @@ final class FreshnessGate {
   private HttpStatusException createBehindException(long clientLogSize) {
     return new HttpStatusException(
         503,
-        "behind",
+        finalLog.isCertified(board) ? BoardQueries.FINAL_LOG_ERROR_CODE : "behind",
         "log_size is "
             + clientLogSize
             + ", but this replica's certified size is "

@@ -55,7 +55,7 @@ public final class ReplicaApi implements AutoCloseable {
 
     FreshnessGate gate = new FreshnessGate(board, state, finalLog);
     AnswerBuilder answers = new AnswerBuilder(board, finalLog, manifest, key);
-    new VoterRoutes(board, state, ballotAdmission, answers, executors)
+    new VoterRoutes(board, state, finalLog, ballotAdmission, answers, executors)
         .addRoutes(publicRouter, gate);
     EntryRoutes entryRoutes = new EntryRoutes(entryAdmission, answers, executors);
     entryRoutes.addPublicRoute(publicRouter, gate);
@@ -64,7 +64,10 @@ public final class ReplicaApi implements AutoCloseable {
         new StatusCache(
             () ->
                 statusReporter
-                    .buildStatus(state.getSnapshot(), board.getStatus(), collectCounters())
+                    .buildStatus(
+                        finalLog.selectReportedSnapshot(board, state.getSnapshot()),
+                        board.getStatus(),
+                        collectCounters())
                     .toJson(),
             executors.status());
     RouteHandler statusHandler =

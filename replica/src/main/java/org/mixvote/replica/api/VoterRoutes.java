@@ -8,6 +8,7 @@ import java.util.concurrent.Executor;
 import java.util.function.Function;
 import org.mixvote.board.Board;
 import org.mixvote.board.state.Entry;
+import org.mixvote.board.state.Participation;
 import org.mixvote.client.statement.AbsenceStatement;
 import org.mixvote.client.statement.AnswerBody;
 import org.mixvote.client.statement.CredentialStatement;
@@ -20,6 +21,7 @@ import org.mixvote.election.state.CredentialRange;
 import org.mixvote.election.state.ElectionState;
 import org.mixvote.replica.admission.Admission;
 import org.mixvote.replica.admission.BallotAdmission;
+import org.mixvote.replica.status.Availability;
 import org.mixvote.transport.http.HttpStatusException;
 import org.mixvote.transport.http.Request;
 import org.mixvote.transport.http.RequestLimit;
@@ -39,6 +41,7 @@ final class VoterRoutes {
 
   private final Board board;
   private final ElectionState state;
+  private final FinalLog finalLog;
   private final BallotAdmission admission;
   private final AnswerBuilder answers;
   private final ApiExecutors executors;
@@ -46,11 +49,13 @@ final class VoterRoutes {
   VoterRoutes(
       Board board,
       ElectionState state,
+      FinalLog finalLog,
       BallotAdmission admission,
       AnswerBuilder answers,
       ApiExecutors executors) {
     this.board = board;
     this.state = state;
+    this.finalLog = finalLog;
     this.admission = admission;
     this.answers = answers;
     this.executors = executors;
@@ -161,13 +166,15 @@ final class VoterRoutes {
 
   private CompletableFuture<Response> findReceipt(Request request) {
     long logIndex = request.getLongPathParameter("log_index");
-    long logSize = state.getSnapshot().logSize();
+    long appliedLogSize = state.getSnapshot().logSize();
+    long logSize =
+        board.isReady() ? appliedLogSize : finalLog.getStatementLogSize(board, appliedLogSize);
     if (logIndex < logSize) {
       return answers.buildReceiptAnswer(request, logIndex, getLookupExecutor(request));
     }
     return failWithStatement(
         request,
-        new LogSizeStatement(),
+        createLogEndStatement(logSize == appliedLogSize),
         logSize,
         details ->
             new HttpStatusException(
@@ -175,6 +182,21 @@ final class VoterRoutes {
                 "absent",
                 "log index " + logIndex + " is beyond the log of size " + logSize,
                 details));
+  }
+
+  /**
+   * Returns a statement that shows where the log ends. A {@link LogSizeStatement} retracts every
+   * larger checkpoint, so it needs a disk that holds all that this replica has signed. After the
+   * outcome any credential statement serves instead, because no ballot follows its log size.
+   */
+  private Statement createLogEndStatement(boolean isWholeLog) {
+    if (isWholeLog && board.getStatus().participation() == Participation.VOTING) {
+      return new LogSizeStatement();
+    } else if (finalLog.isCertified(board)) {
+      return CredentialStatement.from(0, state.readCredentials(0, 1));
+    }
+    throw new HttpStatusException(
+        503, Availability.REJOINING.getCode(), Availability.REJOINING.getDescription());
   }
 
   private CompletableFuture<Response> findTime(Request request) {

@@ -12,6 +12,11 @@ public interface AdminExtension {
     return Optional.empty();
   }
 
+  /** Returns whether the node serves a finished log, which needs no quorum and no recent tick. */
+  default boolean isServingFinalLog() {
+    return false;
+  }
+
   default void collectMetrics(MetricSet metrics) {}
 
   default void addRoutes(Router router) {}

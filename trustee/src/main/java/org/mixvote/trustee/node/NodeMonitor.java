@@ -107,7 +107,9 @@ public final class NodeMonitor implements AutoCloseable {
   }
 
   Optional<String> findReadinessProblem() {
-    return findHealthProblem().or(extension::findReadinessProblem).or(this::findLag);
+    return extension.isServingFinalLog()
+        ? findHealthProblem()
+        : findHealthProblem().or(extension::findReadinessProblem).or(this::findLag);
   }
 
   private Observation observeSelf() {
