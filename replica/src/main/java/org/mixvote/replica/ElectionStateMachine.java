@@ -4,13 +4,17 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import org.mixvote.board.state.Entry;
 import org.mixvote.board.state.Rejection;
 import org.mixvote.board.state.Speculation;
 import org.mixvote.board.state.StateMachine;
+import org.mixvote.election.entry.BallotEntry;
 import org.mixvote.election.state.ElectionSnapshot;
 import org.mixvote.election.state.ElectionState;
+import org.mixvote.election.state.rejection.RejectionCode;
+import org.mixvote.replica.status.Availability;
 
 /**
  * Runs an {@link ElectionState} as the board's state machine. It does no I/O and starts no thread,
@@ -20,12 +24,23 @@ import org.mixvote.election.state.ElectionState;
  * arrives from a voter, from a peer, or first in a block fetched during catch-up.
  */
 public final class ElectionStateMachine implements StateMachine {
+  private static final Rejection FORK_REJECTION =
+      new Rejection(RejectionCode.POLLS_SUSPENDED.getName(), Availability.FORK_DESCRIPTION, false);
+
   private final ElectionState state;
   private final Consumer<ElectionSnapshot> snapshotListener;
+  private final BooleanSupplier hasForked;
 
   /** Creates a state machine that calls {@code snapshotListener} after every block. */
   public ElectionStateMachine(ElectionState state, Consumer<ElectionSnapshot> snapshotListener) {
+    this(state, snapshotListener, () -> false);
+  }
+
+  /** While {@code hasForked}, this replica neither proposes a ballot nor votes for one. */
+  public ElectionStateMachine(
+      ElectionState state, Consumer<ElectionSnapshot> snapshotListener, BooleanSupplier hasForked) {
     this.state = state;
+    this.hasForked = hasForked;
     this.snapshotListener = snapshotListener;
   }
 
@@ -44,6 +59,9 @@ public final class ElectionStateMachine implements StateMachine {
     return new Speculation() {
       @Override
       public Optional<Rejection> tryAppend(Entry entry) {
+        if (entry.getType() == BallotEntry.TYPE && hasForked.getAsBoolean()) {
+          return Optional.of(FORK_REJECTION);
+        }
         return speculation.tryAppend(entry.getBytes()).map(ElectionStateMachine::convertRejection);
       }
 

@@ -138,6 +138,10 @@ public final class Replica implements AutoCloseable {
     CertifiedViews views = new CertifiedViews();
     TurnoutHistory turnoutHistory = new TurnoutHistory();
     FinalLog finalLog = new FinalLog();
+    ForkAlarm forkAlarm =
+        new ForkAlarm(
+            manifest.requireTrustee(configuration.key()),
+            getTrusteeDirectory(configuration.dataDirectory()));
     Consumer<ElectionSnapshot> snapshotListener = views::recordSnapshot;
     Board board =
         openBoard(
@@ -145,7 +149,8 @@ public final class Replica implements AutoCloseable {
                 state,
                 snapshotListener
                     .andThen(turnoutHistory::recordSnapshot)
-                    .andThen(finalLog::recordSnapshot)),
+                    .andThen(finalLog::recordSnapshot),
+                forkAlarm::isRaised),
             decorator,
             clock);
 
@@ -173,9 +178,10 @@ public final class Replica implements AutoCloseable {
 
     NodeMonitor monitor = new NodeMonitor(vertx, manifest, configuration.addresses(), key, clock);
     resources.addResource(monitor);
+    board.addCheckpointListener(_ -> forkAlarm.recordObservations(monitor.collectObservations()));
     StatusReporter reporter =
         new StatusReporter(configuration.getReplicaIndex(), turnoutHistory, monitor);
-    ReplicaApi api = createApi(board, state, finalLog, reporter);
+    ReplicaApi api = createApi(board, state, finalLog, forkAlarm, reporter);
     monitor.addReportRoute(api.getNodeRouter());
     addRoutes(api, data, state);
     PendingPostponements postponements = PendingPostponements.start(directory, board, state);
@@ -263,8 +269,13 @@ public final class Replica implements AutoCloseable {
   }
 
   private ReplicaApi createApi(
-      Board board, ElectionState state, FinalLog finalLog, StatusReporter reporter) {
-    ReplicaApi api = new ReplicaApi(board, state, finalLog, configuration.key(), reporter);
+      Board board,
+      ElectionState state,
+      FinalLog finalLog,
+      ForkAlarm forkAlarm,
+      StatusReporter reporter) {
+    ReplicaApi api =
+        new ReplicaApi(board, state, finalLog, forkAlarm::isRaised, configuration.key(), reporter);
     resources.addResource(api);
     api.addCounter(
         "voting", () -> board.getStatus().participation() == Participation.VOTING ? 1 : 0);

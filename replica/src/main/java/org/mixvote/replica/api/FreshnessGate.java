@@ -3,6 +3,7 @@ package org.mixvote.replica.api;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.function.BooleanSupplier;
 import org.mixvote.board.Board;
 import org.mixvote.board.state.BoardStatus;
 import org.mixvote.client.query.BoardQueries;
@@ -24,12 +25,14 @@ final class FreshnessGate {
   private final Board board;
   private final ElectionState state;
   private final FinalLog finalLog;
+  private final BooleanSupplier hasForked;
   private final FairShareTable<Request> waitingRequests = new FairShareTable<>();
 
-  FreshnessGate(Board board, ElectionState state, FinalLog finalLog) {
+  FreshnessGate(Board board, ElectionState state, FinalLog finalLog, BooleanSupplier hasForked) {
     this.board = board;
     this.state = state;
     this.finalLog = finalLog;
+    this.hasForked = hasForked;
   }
 
   /** Returns the newest log size that the client has seen. */
@@ -52,6 +55,9 @@ final class FreshnessGate {
   RouteHandler guardSubmission(RouteHandler handler) {
     RouteHandler guarded = guardHandler(handler);
     return request -> {
+      if (hasForked.getAsBoolean()) {
+        throw new HttpStatusException(503, "fork_alarm", Availability.FORK_DESCRIPTION);
+      }
       BoardStatus status = board.getStatus();
       if (status.isReady() && status.isSlow()) {
         throw new HttpStatusException(503, "slow", Availability.SLOW_DESCRIPTION);

@@ -4,6 +4,7 @@ import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.BooleanSupplier;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
@@ -40,6 +41,7 @@ public final class ReplicaApi implements AutoCloseable {
       Board board,
       ElectionState state,
       FinalLog finalLog,
+      BooleanSupplier hasForked,
       KeyFile key,
       StatusReporter statusReporter) {
     Manifest manifest = state.getSnapshot().manifest();
@@ -53,7 +55,7 @@ public final class ReplicaApi implements AutoCloseable {
             executors.admission()::getExecutor,
             BallotAdmission.SHEDDING_THRESHOLD);
 
-    FreshnessGate gate = new FreshnessGate(board, state, finalLog);
+    FreshnessGate gate = new FreshnessGate(board, state, finalLog, hasForked);
     AnswerBuilder answers = new AnswerBuilder(board, finalLog, manifest, key);
     new VoterRoutes(board, state, finalLog, ballotAdmission, answers, executors)
         .addRoutes(publicRouter, gate);

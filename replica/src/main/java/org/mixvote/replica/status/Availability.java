@@ -14,6 +14,10 @@ public enum Availability {
   public static final String SLOW_DESCRIPTION =
       "the replica's disk or links are far slower than those of the other replicas";
 
+  /** Describes a replica that answers queries, but refuses every ballot. */
+  public static final String FORK_DESCRIPTION =
+      "the log has forked, so the trustees would not count a ballot in it";
+
   private final String description;
 
   Availability(String description) {
