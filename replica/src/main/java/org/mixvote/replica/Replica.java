@@ -17,6 +17,7 @@ import org.mixvote.board.Board;
 import org.mixvote.board.BoardOptions;
 import org.mixvote.board.state.BoardTimeouts;
 import org.mixvote.board.state.Participation;
+import org.mixvote.board.storage.IncompleteSalvageException;
 import org.mixvote.client.status.ElectionStatus;
 import org.mixvote.election.manifest.Manifest;
 import org.mixvote.election.manifest.Roll;
@@ -51,6 +52,7 @@ import org.slf4j.LoggerFactory;
 /** A running replica: the board, the blob store, the HTTP API and the replica's trustee duties. */
 public final class Replica implements AutoCloseable {
   private static final Logger LOGGER = LoggerFactory.getLogger(Replica.class);
+  private static final int MAXIMUM_START_ATTEMPT_COUNT = 3;
 
   private final ReplicaConfiguration configuration;
   private final Manifest manifest;
@@ -95,6 +97,19 @@ public final class Replica implements AutoCloseable {
 
   /** Starts a decorated replica, with {@code clock} as the source of ticks. */
   public static Replica start(
+      ReplicaConfiguration configuration, ReplicaDecorator decorator, Clock clock)
+      throws IOException {
+    for (int attempt = 1; attempt < MAXIMUM_START_ATTEMPT_COUNT; attempt++) {
+      try {
+        return startOnce(configuration, decorator, clock);
+      } catch (IncompleteSalvageException shortfall) {
+        LOGGER.warn("{}, so the log is replayed again", shortfall.getMessage());
+      }
+    }
+    return startOnce(configuration, decorator, clock);
+  }
+
+  private static Replica startOnce(
       ReplicaConfiguration configuration, ReplicaDecorator decorator, Clock clock)
       throws IOException {
     Replica replica = new Replica(configuration);

@@ -1,15 +1,20 @@
 package org.mixvote.replica;
 
+import static java.nio.file.StandardCopyOption.REPLACE_EXISTING;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.catchThrowableOfType;
 import static org.mixvote.replica.LocalElection.TIMEOUT;
 import static org.mixvote.replica.LocalElection.saveBallot;
 
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Predicate;
+import java.util.function.UnaryOperator;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeAll;
@@ -20,6 +25,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.mixvote.board.Board;
 import org.mixvote.board.environment.DamagedStoreException;
+import org.mixvote.board.environment.ReplicaHost;
 import org.mixvote.board.storage.RocksBoardStore;
 import org.mixvote.board.storage.StoreOwner;
 import org.mixvote.client.query.Rollback;
@@ -39,6 +45,7 @@ import org.mixvote.tlog.checkpoint.CertifiedCheckpoint;
 import org.mixvote.transport.Futures;
 import org.mixvote.transport.http.HttpEndpoint;
 import org.mixvote.transport.http.HttpStatusException;
+import org.mixvote.trustee.TrusteeDecorator;
 import org.mixvote.trustee.mixer.Mixer;
 import org.mixvote.trustee.node.ResourceStack;
 
@@ -194,6 +201,54 @@ class FinishedBoardTest {
     }
 
     assertReceiptChecks();
+  }
+
+  @Test
+  void startSucceedsIfTheSalvageKeepsFewerBlocksThanWereReplayed() throws IOException {
+    installDisk(0, Disk.EARLY);
+    try (RocksBoardStore store = openStore(0)) {
+      // A checkpoint beyond the log makes the replay end with a salvage.
+      store.writeCheckpoint(lateReceipt.getCheckpoint());
+    }
+    AtomicBoolean isFirstAttempt = new AtomicBoolean(true);
+    UnaryOperator<ReplicaHost> damageOpenDatabase =
+        host -> {
+          if (isFirstAttempt.getAndSet(false)) {
+            assertThat(getBoardDirectory(0).resolve("database/CURRENT").toFile().delete()).isTrue();
+          }
+          return host;
+        };
+
+    replicas.addResource(
+        local.startReplica(
+            0,
+            Optional.empty(),
+            Optional.empty(),
+            new ReplicaDecorator(TrusteeDecorator.NONE, damageOpenDatabase, _ -> {})));
+
+    startReplica(1, Disk.LATE);
+    waitForCheckpoint(0, lateReceipt.getLogSize());
+  }
+
+  @Test
+  void lastCopyReturnsAfterTemporaryReadErrors() throws IOException {
+    installDisk(0, Disk.LATE);
+    Path board = getBoardDirectory(0);
+    Path intactFile = directory.resolve("CURRENT");
+    Files.copy(board.resolve("database/CURRENT"), intactFile);
+    for (int start = 0; start < 2; start++) {
+      // A directory opens, but fails every read.
+      Files.delete(board.resolve("database/CURRENT"));
+      Files.createDirectory(board.resolve("database/CURRENT"));
+      try (RocksBoardStore store = openStore(0)) {
+        assertThat(store.getBlockCount()).isZero();
+      }
+    }
+    Files.move(intactFile, board.resolve("damaged-database/CURRENT"), REPLACE_EXISTING);
+
+    replicas.addResource(local.startReplica(0));
+
+    assertThat(waitForStatus(0, _ -> true).result()).isNotNull();
   }
 
   @Test

@@ -14,7 +14,7 @@ public final class DamagedStoreException extends UncheckedIOException {
   }
 
   /** Callers rethrow {@code cause}, so it carries the whole message. */
-  private DamagedStoreException(IOException cause) {
+  public DamagedStoreException(IOException cause) {
     super(cause.getMessage(), cause);
   }
 }

@@ -7,6 +7,8 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.nio.file.StandardOpenOption;
+import java.util.List;
+import java.util.stream.Stream;
 import org.mixvote.common.Directories;
 import org.mixvote.common.DurableFiles;
 import org.rocksdb.NativeLibraryLoader;
@@ -14,6 +16,8 @@ import org.rocksdb.RocksDB;
 
 /** A board's directory, locked against other processes until it is closed. */
 final class BoardDirectory implements AutoCloseable {
+  private static final String DAMAGED_NAME = "damaged-database";
+
   private final Path path;
   private final FileChannel lockChannel;
 
@@ -47,13 +51,27 @@ final class BoardDirectory implements AutoCloseable {
     return getDatabasePath(path);
   }
 
-  /** Renames the closed database, replacing an earlier damaged one, and returns its new path. */
+  /**
+   * Renames the closed database, and returns its new path. An earlier damaged one stays, because it
+   * may have more blocks.
+   */
   Path quarantineDatabase() throws IOException {
-    Path damagedPath = path.resolve("damaged-database");
-    Directories.deleteDirectory(damagedPath);
+    Path damagedPath = path.resolve(DAMAGED_NAME);
+    for (int number = 2; Files.exists(damagedPath); number++) {
+      damagedPath = path.resolve(DAMAGED_NAME + "-" + number);
+    }
     Files.move(getDatabasePath(), damagedPath, StandardCopyOption.ATOMIC_MOVE);
     DurableFiles.syncDirectory(path);
     return damagedPath;
+  }
+
+  List<Path> listDamagedDatabases() throws IOException {
+    try (Stream<Path> children = Files.list(path)) {
+      return children
+          .filter(child -> child.getFileName().toString().startsWith(DAMAGED_NAME))
+          .sorted()
+          .toList();
+    }
   }
 
   @Override

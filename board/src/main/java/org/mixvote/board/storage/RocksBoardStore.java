@@ -40,7 +40,8 @@ public final class RocksBoardStore implements BoardStore, AutoCloseable {
     this.owner = owner;
     this.isNew = !Files.exists(directory.getDatabasePath());
     try {
-      contents = openContents(isAdopting);
+      contents =
+          isAdopting ? openContents(true) : salvageIfStale(openContents(false), Long.MAX_VALUE);
     } catch (DamagedStoreException damage) {
       if (isAdopting) {
         throw damage;
@@ -154,8 +155,9 @@ public final class RocksBoardStore implements BoardStore, AutoCloseable {
     // The caller has replayed blockCount blocks, and would append after a gap.
     if (getBlockCount() != blockCount) {
       throw new DamagedStoreException(
-          "the salvage of %s kept %s blocks, expected %s"
-              .formatted(directory, getBlockCount(), blockCount));
+          new IncompleteSalvageException(
+              "the salvage of %s kept %s blocks, expected %s"
+                  .formatted(directory, getBlockCount(), blockCount)));
     }
   }
 
@@ -193,6 +195,10 @@ public final class RocksBoardStore implements BoardStore, AutoCloseable {
     return StoredRecords.findRecord(database, StoreKey.CHECKPOINT, CertifiedCheckpoint::decode);
   }
 
+  private static Optional<StoreOwner> readOwnerOf(Database database) {
+    return StoredRecords.findRecord(database, StoreKey.OWNER, StoreOwner::decode);
+  }
+
   private Contents openContents(boolean isAdopting) throws IOException {
     DurableFiles.createDirectories(directory.getDatabasePath());
     Database database = Database.open(directory.getDatabasePath());
@@ -212,8 +218,7 @@ public final class RocksBoardStore implements BoardStore, AutoCloseable {
 
   /** Returns false if {@code database} has no owner, and throws if it has another. */
   private boolean verifyOwner(Database database) throws IOException {
-    Optional<StoreOwner> stored =
-        StoredRecords.findRecord(database, StoreKey.OWNER, StoreOwner::decode);
+    Optional<StoreOwner> stored = readOwnerOf(database);
     if (stored.isPresent() && !stored.get().equals(owner)) {
       throw new IOException(
           "board directory %s belongs to %s, expected %s"
@@ -224,7 +229,7 @@ public final class RocksBoardStore implements BoardStore, AutoCloseable {
 
   private void transferOwnership(Database database) throws IOException {
     Optional<StoreOwner> donor =
-        StoredRecords.findRecord(database, StoreKey.OWNER, StoreOwner::decode)
+        readOwnerOf(database)
             .filter(stored -> stored.logId().equals(owner.logId()) && !stored.equals(owner));
     if (donor.isEmpty() || !readStatusOf(database).isIntact()) {
       throw new IOException(
@@ -246,15 +251,7 @@ public final class RocksBoardStore implements BoardStore, AutoCloseable {
   /** A crash at any point leaves the damaged database, none, or a stale one with fewer blocks. */
   private Contents rebuildContents(long maximumBlockCount) throws IOException {
     Path damagedPath = directory.quarantineDatabase();
-    Contents rebuilt = openContents(false);
-    try {
-      salvageBlocks(damagedPath, rebuilt.log(), maximumBlockCount);
-      salvageCheckpoint(damagedPath, rebuilt);
-      rebuilt.database().sync();
-    } catch (IOException | RuntimeException exception) {
-      rebuilt.database().close();
-      throw exception;
-    }
+    Contents rebuilt = salvageIfStale(openContents(false), maximumBlockCount);
     LOGGER.warn(
         "Kept {} blocks of the damaged database, which is now {}; peers will supply the rest",
         rebuilt.log().getBlockCount(),
@@ -262,36 +259,66 @@ public final class RocksBoardStore implements BoardStore, AutoCloseable {
     return rebuilt;
   }
 
-  /** Keeps the certified checkpoint if the salvaged blocks have its root. */
-  private static void salvageCheckpoint(Path damagedPath, Contents rebuilt) {
-    try (Database damaged = Database.openForSalvage(damagedPath)) {
-      readCheckpointOf(damaged)
-          .filter(checkpoint -> checkpoint.getSize() <= rebuilt.log().getSize())
-          .filter(
-              checkpoint ->
-                  MerkleProofs.computeRoot(rebuilt.log(), checkpoint.getSize())
-                      .equals(checkpoint.getRoot()))
-          .ifPresent(
-              checkpoint ->
-                  StoredRecords.writeRecord(
-                      rebuilt.database(), StoreKey.CHECKPOINT, checkpoint::encode));
-    } catch (DamagedStoreException damage) {
-      LOGGER.warn("Cannot salvage the checkpoint: {}", damage.getMessage());
+  /**
+   * Extends a stale {@code destination} from every damaged database. Each start repeats this,
+   * because a crash or a temporary read error may have ended an earlier salvage of the last copy.
+   */
+  private Contents salvageIfStale(Contents destination, long maximumBlockCount) throws IOException {
+    try {
+      if (!readStatusOf(destination.database()).isIntact()) {
+        for (Path damagedPath : directory.listDamagedDatabases()) {
+          salvageDatabase(damagedPath, destination, maximumBlockCount);
+          destination.database().sync();
+        }
+      }
+      return destination;
+    } catch (IOException | RuntimeException exception) {
+      destination.database().close();
+      throw exception;
     }
   }
 
-  private void salvageBlocks(Path damagedPath, StoredLog destination, long maximumBlockCount)
-      throws IOException {
+  private void salvageDatabase(Path damagedPath, Contents destination, long maximumBlockCount) {
     try (Database damaged = Database.openForSalvage(damagedPath)) {
-      StoredLog source = new StoredLog(damaged);
-      long blockCount =
-          verifyOwner(damaged) ? Math.min(source.getBlockCount(), maximumBlockCount) : 0;
-      for (long height = 0; height < blockCount; height++) {
-        destination.appendBlock(source.readBlock(height));
+      if (readOwnerOf(damaged).equals(Optional.of(owner))) {
+        try {
+          salvageBlocks(new StoredLog(damaged), destination.log(), maximumBlockCount);
+        } finally {
+          readCheckpointOf(damaged)
+              .ifPresent(checkpoint -> salvageCheckpoint(checkpoint, destination));
+        }
       }
     } catch (DamagedStoreException damage) {
       LOGGER.warn(
-          "Salvage ends at height {}: {}", destination.getBlockCount(), damage.getMessage());
+          "Salvage ends at height {}: {}", destination.log().getBlockCount(), damage.getMessage());
     }
+  }
+
+  private static void salvageBlocks(
+      StoredLog source, StoredLog destination, long maximumBlockCount) {
+    long firstHeight = destination.getBlockCount();
+    long blockCount = Math.min(source.getBlockCount(), maximumBlockCount);
+    if (firstHeight < blockCount
+        && hasRoot(
+            destination,
+            destination.getSize(),
+            source.readBlock(firstHeight).block().getPreviousRoot())) {
+      for (long height = firstHeight; height < blockCount; height++) {
+        destination.appendBlock(source.readBlock(height));
+      }
+    }
+  }
+
+  private static void salvageCheckpoint(CertifiedCheckpoint checkpoint, Contents destination) {
+    long certifiedSize =
+        readCheckpointOf(destination.database()).map(CertifiedCheckpoint::getSize).orElse(0L);
+    if (checkpoint.getSize() > certifiedSize
+        && hasRoot(destination.log(), checkpoint.getSize(), checkpoint.getRoot())) {
+      StoredRecords.writeRecord(destination.database(), StoreKey.CHECKPOINT, checkpoint::encode);
+    }
+  }
+
+  private static boolean hasRoot(StoredLog log, long size, Hash root) {
+    return size <= log.getSize() && MerkleProofs.computeRoot(log, size).equals(root);
   }
 }
