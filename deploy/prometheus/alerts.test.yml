@@ -131,6 +131,18 @@ tests:
         exp_samples:
           - *heartbeat
           - {labels: '{alertname="MixvoteKeyRunsTwice", severity="critical", peer="3"}', value: 1}
+  - name: a mixer's key that runs twice
+    interval: 10s
+    input_series:
+      - *up
+      - *ready
+      - {series: 'mixvote_trustee_duplicate_key{trustee="mixer 3"}', values: 1+0x60}
+    promql_expr_test:
+      - expr: *firing
+        eval_time: 10m
+        exp_samples:
+          - *heartbeat
+          - {labels: '{alertname="MixvoteKeyRunsTwice", severity="critical", trustee="mixer 3"}', value: 1}
   - name: another election or release
     interval: 10s
     input_series:
@@ -277,6 +289,20 @@ tests:
           - {labels: '{alertname="MixvoteCeremonyLate", severity="critical"}', value: 1}
           - {labels: '{alertname="MixvoteScalarArithmetic", severity="warning"}', value: 1}
           - {labels: '{alertname="MixvotePrecomputationLate", severity="warning"}', value: 1}
+  - name: a long but healthy decryption
+    interval: 10s
+    input_series:
+      - *up
+      - *ready
+      - {series: 'mixvote_phase{phase="decryption"}', values: 1+0x60}
+      - {series: mixvote_wait_start_time_seconds, values: 0+0x60}
+      - {series: mixvote_awaited, values: 1+0x60}
+      - {series: mixvote_on_schedule, values: 1+0x60}
+    promql_expr_test:
+      - expr: *firing
+        eval_time: 2m
+        exp_samples:
+          - *heartbeat
   - name: a stalled count
     interval: 10s
     input_series:

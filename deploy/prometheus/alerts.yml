@@ -42,10 +42,10 @@ groups:
           summary: An alarm has stopped {{ $labels.trustee }}.
           runbook: docs/runbook.md#a-trustee-raises-an-alarm
       - alert: MixvoteKeyRunsTwice
-        expr: mixvote_peer_duplicate_key == 1
+        expr: mixvote_peer_duplicate_key == 1 or mixvote_trustee_duplicate_key == 1
         labels: {severity: critical}
         annotations:
-          summary: Two processes use the key of replica {{ $labels.peer }}.
+          summary: Two processes use the key of {{ or $labels.trustee (print "replica " $labels.peer) }}.
           runbook: docs/runbook.md#a-key-runs-twice
       - alert: MixvotePeerMismatch
         expr: mixvote_trustee_other_election == 1 or mixvote_trustee_other_release == 1
@@ -224,7 +224,7 @@ groups:
           summary: Some arithmetic runs without vector instructions, so this node may miss its lease.
           runbook: docs/runbook.md#a-mixer-is-slow-or-absent
       - alert: MixvoteTrusteeAwaited
-        expr: mixvote_awaited == 1
+        expr: mixvote_awaited == 1 unless on (instance) mixvote_on_schedule == 1
         for: 30s
         labels: {severity: critical}
         annotations:

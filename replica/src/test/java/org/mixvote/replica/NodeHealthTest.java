@@ -2,9 +2,12 @@ package org.mixvote.replica;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.function.Predicate;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -21,6 +24,7 @@ import org.mixvote.election.manifest.Manifest;
 import org.mixvote.election.participant.Address;
 import org.mixvote.election.participant.AddressBook;
 import org.mixvote.election.participant.MixerAddresses;
+import org.mixvote.election.participant.ReplicaAddresses;
 import org.mixvote.election.participant.Role;
 import org.mixvote.election.participant.TrusteeId;
 import org.mixvote.election.testing.TestElection;
@@ -126,6 +130,51 @@ class NodeHealthTest {
       assertThat(getNode(stalled, TrusteeId.ofReplica(2)).voting()).isFalse();
       assertThat(stalled.health().margins())
           .contains(new Margin(Threshold.VOTING, Role.REPLICA, 2, 3, 4));
+    }
+  }
+
+  /** Replica 0 dials no consensus link, so only the second process's probes can reveal it. */
+  @Test
+  void keysOfAMixerAndOfReplicaZeroThatRunTwiceAreReported() throws Exception {
+    try (LocalElection local = new LocalElection(directory, 4)) {
+      for (int index = 0; index < 3; index++) {
+        local.startReplica(index);
+      }
+      local.startMixer();
+      TestElection election = local.getElection();
+      List<Address> free = LocalElection.findFreeAddresses(4);
+      List<ReplicaAddresses> replicas = new ArrayList<>(local.getAddresses().replicas());
+      AddressBook mixerAddresses =
+          new AddressBook(replicas, List.of(new MixerAddresses(free.get(3), null)));
+      replicas.set(
+          0,
+          new ReplicaAddresses(
+              URI.create("http://" + free.get(0)), free.get(0), free.get(1), free.get(2), null));
+      AddressBook replicaAddresses = new AddressBook(replicas, local.getAddresses().mixers());
+      try (var _ =
+              Mixer.start(
+                  new MixerConfiguration(
+                      election.getManifest(),
+                      mixerAddresses,
+                      election.getKey(MIXER),
+                      directory.resolve("second-mixer")));
+          var _ =
+              Replica.start(
+                  new ReplicaConfiguration(
+                      election.getManifest(),
+                      () -> replicaAddresses,
+                      election.getKey(TrusteeId.ofReplica(0)),
+                      directory.resolve("roll"),
+                      directory.resolve("second-replica"),
+                      Optional.empty(),
+                      Optional.empty()))) {
+        List<String> expectedProblems =
+            List.of("the key of mixer 0 runs twice", "the key of replica 0 runs twice");
+        ElectionStatus status =
+            waitForStatus(
+                local, current -> Readiness.listProblems(current).containsAll(expectedProblems));
+        assertThat(getNode(status, TrusteeId.ofReplica(1)).duplicateKey()).isFalse();
+      }
     }
   }
 

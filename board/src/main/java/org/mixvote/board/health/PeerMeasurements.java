@@ -1,32 +1,26 @@
 package org.mixvote.board.health;
 
-import java.util.LinkedHashSet;
 import java.util.NavigableSet;
 import java.util.Optional;
 import java.util.OptionalLong;
-import java.util.SequencedSet;
 import java.util.TreeSet;
 import org.mixvote.board.environment.MovingMedian;
 import org.mixvote.board.environment.ReplicaContext;
 import org.mixvote.board.message.Probe;
-import org.mixvote.common.Hash;
+import org.mixvote.common.DuplicateKeyDetector;
 
 /** What the probes of one peer show. A Byzantine peer can choose every value. */
 final class PeerMeasurements {
-  private static final int REPLACED_NONCE_COUNT = 4;
   private static final int MAXIMUM_UNANSWERED_COUNT = 256;
-  private static final long DUPLICATE_KEY_TIMEOUT_MILLIS = 60_000;
 
   private final ReplicaContext context;
   private final MovingMedian roundTripMillis = new MovingMedian();
   private final MovingMedian clockOffsetMillis = new MovingMedian();
-  private final SequencedSet<Hash> replacedNonces = new LinkedHashSet<>();
+  private final DuplicateKeyDetector duplicateKeyDetector = new DuplicateKeyDetector();
   private Optional<Probe> lastProbe = Optional.empty();
   private long arrivalMillis = ReplicaContext.DISTANT_PAST_MILLIS;
   private long echoedMillis = ReplicaContext.DISTANT_PAST_MILLIS;
   private long sampleMillis = ReplicaContext.DISTANT_PAST_MILLIS;
-  private long duplicateKeyMillis = ReplicaContext.DISTANT_PAST_MILLIS;
-  private long duplicateKeyCount;
   private final NavigableSet<Long> unansweredSendMillis = new TreeSet<>();
 
   PeerMeasurements(ReplicaContext context) {
@@ -40,7 +34,7 @@ final class PeerMeasurements {
       // The peer has just started or returned, so it could not answer earlier.
       unansweredSendMillis.clear();
     }
-    lastProbe.ifPresent(previous -> compareNonces(previous.startNonce(), probe.startNonce()));
+    duplicateKeyDetector.recordNonce(probe.startNonce(), context.getNowMillis());
     lastProbe = Optional.of(probe);
     arrivalMillis = context.getNowMillis();
     probe.echo().ifPresent(echo -> recordEcho(echo, probe.wallTimeMillis()));
@@ -86,25 +80,11 @@ final class PeerMeasurements {
   }
 
   boolean hasDuplicateKey() {
-    return context.getNowMillis() - duplicateKeyMillis <= DUPLICATE_KEY_TIMEOUT_MILLIS;
+    return duplicateKeyDetector.hasDuplicateKey(context.getNowMillis());
   }
 
   long getDuplicateKeyCount() {
-    return duplicateKeyCount;
-  }
-
-  /** A restart changes the nonce too, but the process that it replaces never returns. */
-  private void compareNonces(Hash previous, Hash current) {
-    if (!previous.equals(current)) {
-      if (replacedNonces.remove(current)) {
-        duplicateKeyCount++;
-        duplicateKeyMillis = context.getNowMillis();
-      }
-      replacedNonces.add(previous);
-      if (replacedNonces.size() > REPLACED_NONCE_COUNT) {
-        replacedNonces.removeFirst();
-      }
-    }
+    return duplicateKeyDetector.getReturnCount();
   }
 
   /** Ignores a repeated echo, and one of a time that this process has not reached. */

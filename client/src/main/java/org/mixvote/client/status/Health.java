@@ -28,7 +28,7 @@ public record Health(String release, List<NodeHealth> nodes, List<Margin> margin
    * @param alarm the name of the check that has stopped the node's trustee
    * @param missedCeremony whether the committee's key was confirmed without this node
    * @param voting for a replica, whether it counts towards the answering replica's quorum
-   * @param duplicateKey for a replica, whether two processes use its key
+   * @param duplicateKey whether two processes use its key
    */
   public record NodeHealth(
       Node node,

@@ -5,6 +5,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.Predicate;
 import org.mixvote.board.state.BoardStatus;
 import org.mixvote.board.state.Participation;
@@ -34,7 +35,8 @@ record HealthReporter(
     int replicaIndex,
     ElectionSnapshot snapshot,
     BoardStatus board,
-    Map<TrusteeId, Observation> observations) {
+    Map<TrusteeId, Observation> observations,
+    Set<TrusteeId> duplicatedTrustees) {
   Health buildHealth() {
     return new Health(
         Release.VERSION,
@@ -56,7 +58,8 @@ record HealthReporter(
             && !ceremony.getConfirmers().contains(trustee.index())
             && !ceremony.getRemovedDealers().contains(trustee.index()),
         trustee.isMixer() ? null : isVoting(trustee),
-        findPeer(trustee).map(BoardStatus.PeerStatus::hasDuplicateKey).orElse(null));
+        duplicatedTrustees.contains(trustee)
+            || findPeer(trustee).filter(BoardStatus.PeerStatus::hasDuplicateKey).isPresent());
   }
 
   private List<Margin> listMargins() {

@@ -64,7 +64,12 @@ public final class StatusReporter {
             waiting.trustees().stream().map(Node::of).toList(),
             waiting.sinceTimeMs(),
             waiting.nextStep()),
-        new HealthReporter(replicaIndex, snapshot, board, monitor.collectObservations())
+        new HealthReporter(
+                replicaIndex,
+                snapshot,
+                board,
+                monitor.collectObservations(),
+                monitor.findDuplicatedTrustees())
             .buildHealth(),
         snapshot.getOutcome().map(outcome -> describeResult(snapshot, outcome)).orElse(null));
   }

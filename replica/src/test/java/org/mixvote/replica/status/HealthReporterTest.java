@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalLong;
+import java.util.Set;
 import org.junit.jupiter.api.Test;
 import org.mixvote.board.state.BoardStatus;
 import org.mixvote.board.state.Participation;
@@ -68,6 +69,6 @@ class HealthReporterTest {
     BoardStatus board =
         new BoardStatus(
             Participation.VOTING, false, 0, 0, 0, 0, 0, 0, 0, false, 0, false, List.of());
-    return new HealthReporter(0, driver.getSnapshot(), board, observations).buildHealth();
+    return new HealthReporter(0, driver.getSnapshot(), board, observations, Set.of()).buildHealth();
   }
 }

@@ -11,6 +11,7 @@ import org.mixvote.election.state.Waiting;
 import org.mixvote.election.state.cascade.Cascade;
 import org.mixvote.election.state.cascade.CascadeStatus;
 import org.mixvote.election.state.cascade.LeaseRecord;
+import org.mixvote.election.state.count.Count;
 
 /** The metrics of the election's state, as one trustee has seen it certified. */
 final class ElectionMetrics {
@@ -40,6 +41,10 @@ final class ElectionMetrics {
         "awaited",
         "Whether the election waits for this trustee.",
         waiting.trustees().contains(self));
+    metrics.addFlag(
+        "on_schedule",
+        "Whether this trustee is within its lease, or keeps up with its committee's decryption.",
+        isOnSchedule(snapshot, self));
     metrics.addGauge(
         "awaited_trustees", "Trustees that the election waits for.", waiting.trustees().size());
     metrics.addTime("wait_start", "The start of the current wait.", waiting.sinceTimeMs());
@@ -49,6 +54,30 @@ final class ElectionMetrics {
   static void addSchedule(long openingTimeMs, long closingTimeMs, MetricSet metrics) {
     metrics.addTime("opening", "The scheduled opening of the polls.", openingTimeMs);
     metrics.addTime("closing", "The scheduled close of the polls.", closingTimeMs);
+  }
+
+  /** A healthy step's duration grows with the list, so no fixed time shows that it is late. */
+  static boolean isOnSchedule(ElectionSnapshot snapshot, TrusteeId self) {
+    if (snapshot.getPhase() != Phase.DECRYPTION) {
+      return snapshot
+          .cascade()
+          .flatMap(Cascade::getLease)
+          .filter(lease -> lease.holder().equals(self))
+          .filter(lease -> snapshot.clock().uptimeMs() <= lease.expiryUptimeMs())
+          .isPresent();
+    }
+    List<TrusteeId> members = snapshot.manifest().getCommittee(self.role()).getMembers();
+    long ownEntryCount = countDecryptionEntries(snapshot.count(), self);
+    long fasterMemberCount =
+        members.stream()
+            .filter(member -> countDecryptionEntries(snapshot.count(), member) > ownEntryCount)
+            .count();
+    return 2 * fasterMemberCount <= members.size();
+  }
+
+  private static long countDecryptionEntries(Count count, TrusteeId trustee) {
+    return count.findShare(trustee).stream().count()
+        + count.claims().stream().filter(claim -> claim.hasShare(trustee)).count();
   }
 
   private static void collectCascadeMetrics(ElectionSnapshot snapshot, MetricSet metrics) {

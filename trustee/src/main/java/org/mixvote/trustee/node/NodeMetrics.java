@@ -7,6 +7,7 @@ import java.util.HashMap;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import org.mixvote.client.status.Health;
 import org.mixvote.election.manifest.Manifest;
 import org.mixvote.election.participant.AddressSource;
@@ -90,6 +91,15 @@ record NodeMetrics(
     monitor
         .collectObservations()
         .forEach((node, observation) -> results.put(node, observation.result()));
+    Set<TrusteeId> duplicatedTrustees = monitor.findDuplicatedTrustees();
+    for (TrusteeId node : results.keySet()) {
+      metrics.addFlag(
+          "trustee_duplicate_key",
+          "Whether two processes use the trustee's key.",
+          duplicatedTrustees.contains(node),
+          "trustee",
+          node.toString());
+    }
     results.remove(self);
     results.forEach((peer, result) -> addProbeResult(result, metrics, "trustee", peer.toString()));
     ClockOffsets.computeOffsets(manifest, self, results)

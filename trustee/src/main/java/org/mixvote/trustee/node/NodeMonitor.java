@@ -5,10 +5,16 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Clock;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.OptionalLong;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicReference;
+import java.util.stream.Collectors;
+import org.mixvote.common.DuplicateKeyDetector;
+import org.mixvote.common.Hash;
 import org.mixvote.common.VerificationException;
 import org.mixvote.election.json.Json;
 import org.mixvote.election.manifest.Manifest;
@@ -18,10 +24,12 @@ import org.mixvote.election.participant.AddressSource;
 import org.mixvote.election.participant.KeyFile;
 import org.mixvote.election.participant.TrusteeId;
 import org.mixvote.election.state.ElectionSnapshot;
+import org.mixvote.transport.http.Request;
 import org.mixvote.transport.http.RequestLimit;
 import org.mixvote.transport.http.Response;
 import org.mixvote.transport.http.Router;
 import org.mixvote.trustee.Trustee;
+import org.mixvote.trustee.relay.TrusteeRequests;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -45,6 +53,7 @@ public final class NodeMonitor implements AutoCloseable {
   private final Clock clock;
   private final PeerMonitor peers;
   private final AtomicReference<Observation> ownObservation;
+  private final Map<TrusteeId, DuplicateKeyDetector> detectors = new ConcurrentHashMap<>();
   private volatile AdminExtension extension = AdminExtension.NONE;
   private volatile Optional<Trustee> trustee = Optional.empty();
 
@@ -68,9 +77,7 @@ public final class NodeMonitor implements AutoCloseable {
             "health",
             REQUEST_COUNT_PER_TRUSTEE * manifest.getTrustees().size(),
             REQUEST_COUNT_PER_TRUSTEE),
-        _ ->
-            CompletableFuture.completedFuture(
-                Response.ofJson(Json.encode(observeSelf().result().report().orElseThrow()))));
+        request -> CompletableFuture.completedFuture(answerProbe(request)));
   }
 
   /** Starts the probes, and the admin listener if the node has an address for it. */
@@ -96,6 +103,26 @@ public final class NodeMonitor implements AutoCloseable {
     return observations;
   }
 
+  /**
+   * Returns the trustees whose key runs twice. A process does not probe its own key, so for this
+   * node it takes the word of f + 1 replicas.
+   */
+  public Set<TrusteeId> findDuplicatedTrustees() {
+    long witnessCount =
+        peers.copyObservations().entrySet().stream()
+            .filter(entry -> !entry.getKey().isMixer())
+            .flatMap(entry -> entry.getValue().result().report().stream())
+            .filter(report -> Objects.equals(report.requesterRunsTwice(), true))
+            .count();
+    return manifest.getTrustees().stream()
+        .filter(
+            node ->
+                node.equals(self)
+                    ? witnessCount >= manifest.getLogIdentity().getWeakQuorumSize()
+                    : getDetector(node).hasDuplicateKey(clock.millis()))
+        .collect(Collectors.toSet());
+  }
+
   @Override
   public void close() {
     peers.close();
@@ -112,7 +139,25 @@ public final class NodeMonitor implements AutoCloseable {
         : findHealthProblem().or(extension::findReadinessProblem).or(this::findLag);
   }
 
+  private Response answerProbe(Request request) {
+    DuplicateKeyDetector detector = getDetector(TrusteeRequests.identifySender(manifest, request));
+    request
+        .getQueryParameter(NodeReport.START_NONCE_PARAMETER)
+        .ifPresent(nonce -> detector.recordNonce(Hash.fromHex(nonce), clock.millis()));
+    NodeReport report = buildReport(detector.hasDuplicateKey(clock.millis()));
+    recordOwnReport(report);
+    return Response.ofJson(Json.encode(report));
+  }
+
+  private DuplicateKeyDetector getDetector(TrusteeId node) {
+    return detectors.computeIfAbsent(node, _ -> new DuplicateKeyDetector());
+  }
+
   private Observation observeSelf() {
+    return recordOwnReport(buildReport(false));
+  }
+
+  private NodeReport buildReport(boolean requesterRunsTwice) {
     String alarm =
         findAlarm()
             .map(
@@ -121,8 +166,15 @@ public final class NodeMonitor implements AutoCloseable {
                         ? failed.getCheckName()
                         : "internal_error")
             .orElse(null);
-    NodeReport report =
-        new NodeReport(Release.VERSION, findReadinessProblem().isEmpty(), alarm, clock.millis());
+    return new NodeReport(
+        Release.VERSION,
+        findReadinessProblem().isEmpty(),
+        alarm,
+        clock.millis(),
+        requesterRunsTwice);
+  }
+
+  private Observation recordOwnReport(NodeReport report) {
     PeerProbe.Result result = PeerProbe.Result.ofReport(report, OptionalLong.of(0));
     return ownObservation.updateAndGet(previous -> previous.withResult(result, report.timeMs()));
   }

@@ -10,9 +10,16 @@ import org.mixvote.common.MalformedDataException;
  * @param ready whether its {@code /readyz} succeeds
  * @param alarm the name of the check that has stopped its trustee
  * @param timeMs the time of its own clock
+ * @param requesterRunsTwice whether two processes with the requester's key have probed this node
  */
-public record NodeReport(String release, boolean ready, @Nullable String alarm, long timeMs) {
+public record NodeReport(
+    String release,
+    boolean ready,
+    @Nullable String alarm,
+    long timeMs,
+    @Nullable Boolean requesterRunsTwice) {
   static final String PATH = "/health";
+  static final String START_NONCE_PARAMETER = "start_nonce";
   static final int MAXIMUM_BYTE_COUNT = 1024;
 
   /** Replicas publish these values, so a peer must not be able to write sentences in them. */

@@ -6,6 +6,7 @@ import java.util.HashMap;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.ConcurrentHashMap;
+import org.mixvote.common.Hash;
 import org.mixvote.election.manifest.Manifest;
 import org.mixvote.election.participant.AddressSource;
 import org.mixvote.election.participant.KeyFile;
@@ -26,6 +27,7 @@ final class PeerMonitor implements AutoCloseable {
   private final Clock clock;
   private final Map<TrusteeId, PeerProbe> probes = new HashMap<>();
   private final Map<TrusteeId, Observation> observations = new ConcurrentHashMap<>();
+  private final Hash startNonce = Hash.generateNonce();
   private volatile boolean isClosed;
 
   PeerMonitor(Vertx vertx, Manifest manifest, AddressSource addresses, KeyFile key, Clock clock) {
@@ -68,7 +70,7 @@ final class PeerMonitor implements AutoCloseable {
     }
     var _ =
         probe
-            .probePeer()
+            .probePeer(startNonce)
             .thenAccept(
                 result -> {
                   if (!isClosed) {

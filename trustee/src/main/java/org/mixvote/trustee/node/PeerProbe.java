@@ -10,6 +10,7 @@ import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 import org.mixvote.client.status.Health.State;
+import org.mixvote.common.Hash;
 import org.mixvote.election.json.Json;
 import org.mixvote.election.manifest.Manifest;
 import org.mixvote.election.participant.TrusteeId;
@@ -64,9 +65,19 @@ public final class PeerProbe implements AutoCloseable {
 
   /** Returns a future that never fails. */
   public CompletableFuture<Result> probePeer() {
+    return requestReport(NodeReport.PATH);
+  }
+
+  /** Probes for a running node, whose {@code startNonce} lets the peer notice a second process. */
+  CompletableFuture<Result> probePeer(Hash startNonce) {
+    return requestReport(
+        NodeReport.PATH + "?" + NodeReport.START_NONCE_PARAMETER + "=" + startNonce.toHex());
+  }
+
+  private CompletableFuture<Result> requestReport(String path) {
     long startTimeMs = clock.millis();
     return endpoint
-        .get(NodeReport.PATH, NodeReport.MAXIMUM_BYTE_COUNT, REQUEST_TIMEOUT)
+        .get(path, NodeReport.MAXIMUM_BYTE_COUNT, REQUEST_TIMEOUT)
         .thenApply(response -> evaluateResponse(response, startTimeMs))
         .exceptionally(
             failure ->
