@@ -11,6 +11,7 @@ import java.util.Optional;
 import java.util.concurrent.locks.ReadWriteLock;
 import java.util.concurrent.locks.ReentrantReadWriteLock;
 import java.util.function.BiConsumer;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.regex.Pattern;
 import org.mixvote.board.environment.DamagedStoreException;
@@ -32,8 +33,11 @@ final class Database implements AutoCloseable {
    * RocksDB's messages for a failed read and for a missing or unreadable inode, for which the Java
    * binding has no code. A lack of space, descriptors or permissions is no damage.
    */
-  private static final Pattern DAMAGE_PATTERN =
-      Pattern.compile("While pread|While reading|No such file or directory|Input/output error");
+  private static final Pattern READ_FAILURE_PATTERN =
+      Pattern.compile("While pread|While reading|No such file or directory");
+
+  /** A device error, which may also be that of a write or a sync. */
+  private static final String DEVICE_ERROR = "Input/output error";
 
   @FunctionalInterface
   private interface Operation<T> {
@@ -75,9 +79,11 @@ final class Database implements AutoCloseable {
                   options.databaseOptions, directory.toString(), descriptors, openedHandles);
     } catch (RocksDBException exception) {
       options.close();
-      throw isSalvage
-          ? new DamagedStoreException("database " + directory + " cannot be opened", exception)
-          : convertException(exception);
+      if (isSalvage) {
+        throw new DamagedStoreException("database " + directory + " cannot be opened", exception);
+      }
+      // Opening also writes, and a failed write must not cost an intact database.
+      throw convertException(exception, () -> !isFullyReadable(directory));
     }
     for (Column column : Column.values()) {
       handles.put(column, openedHandles.get(handles.size()));
@@ -163,6 +169,17 @@ final class Database implements AutoCloseable {
     }
   }
 
+  /** Returns whether every table and every synced write in {@code directory} can be read. */
+  private static boolean isFullyReadable(Path directory) {
+    try (Database database = openForSalvage(directory)) {
+      database.verifyChecksums();
+      database.watermark.verifyRecovery(database.rocksDb.getLatestSequenceNumber());
+      return true;
+    } catch (DamagedStoreException _) {
+      return false;
+    }
+  }
+
   private void addToBatch(WriteBatch batch, StoreKey key, byte[] value) {
     try {
       batch.put(handles.get(key.getColumn()), key.getBytes(), value);
@@ -186,9 +203,17 @@ final class Database implements AutoCloseable {
   }
 
   private UncheckedIOException convertException(RocksDBException exception) {
+    return convertException(exception, () -> true);
+  }
+
+  private UncheckedIOException convertException(
+      RocksDBException exception, BooleanSupplier isDeviceErrorDamage) {
+    String message = String.valueOf(exception.getMessage());
     Status status = exception.getStatus();
     boolean isCorrupt = status != null && status.getCode() == Status.Code.Corruption;
-    if (isCorrupt || DAMAGE_PATTERN.matcher(String.valueOf(exception.getMessage())).find()) {
+    if (isCorrupt
+        || READ_FAILURE_PATTERN.matcher(message).find()
+        || (message.contains(DEVICE_ERROR) && isDeviceErrorDamage.getAsBoolean())) {
       return new DamagedStoreException("database " + directory + " is damaged", exception);
     }
     return new UncheckedIOException(

@@ -21,6 +21,7 @@ import org.mixvote.board.message.Block;
 import org.mixvote.board.message.CertifiedBlock;
 import org.mixvote.board.state.Entry;
 import org.mixvote.board.testing.TestDisks;
+import org.mixvote.common.Directories;
 import org.mixvote.common.Hash;
 import org.mixvote.tlog.entry.Tick;
 import org.mixvote.tlog.merkle.MerkleHash;
@@ -91,6 +92,25 @@ class WriteAheadLogTest {
     TestDisks.makeUnreadable(TestDisks.findFiles(directory, suffix).getFirst());
 
     assertDiskIsStale();
+  }
+
+  /** RocksDB reports an error only as text, with the path, so this path imitates a device error. */
+  @Test
+  void writeErrorDuringTheStartLeavesTheDiskIntact(@TempDir Path root) throws IOException {
+    Path copy = Files.createDirectory(root.resolve("Input")).resolve("output error");
+    Directories.copyDirectory(directory, copy);
+    Path lockFile = copy.resolve("database/LOCK");
+    Files.delete(lockFile);
+    Files.createDirectory(lockFile);
+
+    assertThatThrownBy(() -> RocksBoardStore.open(copy, OWNER).close())
+        .isInstanceOf(IOException.class)
+        .hasMessageContaining("failed");
+
+    Files.delete(lockFile);
+    try (RocksBoardStore store = RocksBoardStore.open(copy, OWNER)) {
+      assertThat(store.readDiskStatus()).isEqualTo(DiskStatus.GENESIS);
+    }
   }
 
   @Test
