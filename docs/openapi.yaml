@@ -545,6 +545,7 @@ components:
         missed_ceremony: {type: boolean}
         voting: {type: boolean}
         duplicate_key: {type: boolean}
+        lacks_blobs: {type: boolean}
     Margin:
       type: object
       required: [threshold, role, available_count, required_count, member_count]

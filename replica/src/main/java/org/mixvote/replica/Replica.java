@@ -229,7 +229,7 @@ public final class Replica implements AutoCloseable {
     monitor.startMonitoring(
         duties.getTrustee(),
         directory,
-        new ReplicaAdmin(board, finalLog, status, listener, configuration));
+        new ReplicaAdmin(board, finalLog, data, status, listener, configuration));
     LOGGER.info(
         "replica {} of election {} serves {}",
         configuration.getReplicaIndex(),

@@ -11,6 +11,7 @@ import org.mixvote.client.status.ElectionStatus;
 import org.mixvote.client.status.Health;
 import org.mixvote.common.Directories;
 import org.mixvote.replica.api.FinalLog;
+import org.mixvote.replica.data.DataService;
 import org.mixvote.replica.status.Availability;
 import org.mixvote.replica.status.BoardMetrics;
 import org.mixvote.transport.http.HttpStatusException;
@@ -32,6 +33,7 @@ public final class ReplicaAdmin implements AdminExtension {
 
   private final Board board;
   private final FinalLog finalLog;
+  private final DataService data;
   private final Supplier<ElectionStatus> statusSource;
   private final PublicListener publicListener;
   private final ReplicaConfiguration configuration;
@@ -39,11 +41,13 @@ public final class ReplicaAdmin implements AdminExtension {
   ReplicaAdmin(
       Board board,
       FinalLog finalLog,
+      DataService data,
       Supplier<ElectionStatus> statusSource,
       PublicListener publicListener,
       ReplicaConfiguration configuration) {
     this.board = board;
     this.finalLog = finalLog;
+    this.data = data;
     this.statusSource = statusSource;
     this.publicListener = publicListener;
     this.configuration = configuration;
@@ -60,6 +64,11 @@ public final class ReplicaAdmin implements AdminExtension {
   @Override
   public boolean isServingFinalLog() {
     return finalLog.isCertified(board);
+  }
+
+  @Override
+  public boolean lacksBlobs() {
+    return data.lacksBlobs();
   }
 
   @Override

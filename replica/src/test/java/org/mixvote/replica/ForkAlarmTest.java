@@ -101,7 +101,7 @@ class ForkAlarmTest {
     for (Committee committee : List.of(Committee.ofMixers(40), Committee.ofReplicas(7))) {
       for (TrusteeId trustee : committee.getMembers()) {
         boolean isReporter = trustee.role() == role && trustee.index() < reporterCount;
-        NodeReport report = new NodeReport("1", true, isReporter ? check : null, 0, false);
+        NodeReport report = new NodeReport("1", true, false, isReporter ? check : null, 0, false);
         PeerProbe.Result result =
             new PeerProbe.Result(
                 Health.State.READY, Optional.of(report), OptionalLong.empty(), Optional.empty());

@@ -5,10 +5,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Predicate;
+import java.util.function.Supplier;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
@@ -174,6 +176,46 @@ class NodeHealthTest {
             waitForStatus(
                 local, current -> Readiness.listProblems(current).containsAll(expectedProblems));
         assertThat(getNode(status, TrusteeId.ofReplica(1)).duplicateKey()).isFalse();
+      }
+    }
+  }
+
+  @Test
+  void replicaIsNeitherReadyNorSpareUntilItHasTheLoggedBlobs() throws Exception {
+    try (LocalElection local = new LocalElection(directory, 1)) {
+      local.moveReplica(0);
+      TrusteeId self = TrusteeId.ofReplica(0);
+      URI adminUrl =
+          URI.create("http://" + local.getAddresses().findAdminAddress(self).orElseThrow());
+      try (var _ = local.startReplica(0);
+          var _ = local.startMixer()) {
+        waitForStatus(
+            local,
+            status ->
+                status.trustees().stream()
+                    .anyMatch(trustee -> trustee.commitment().equals("accepted")));
+      }
+      Path blobs = directory.resolve("replica-0/blobs");
+      Path savedBlobs = Files.move(blobs, directory.resolve("saved-blobs"));
+      local.startReplica(0);
+      ElectionStatus restored =
+          waitForStatus(local, status -> getNode(status, self).state() == State.READY);
+
+      assertThat(Readiness.listProblems(restored)).contains("too few replicas for voting");
+      try (HttpEndpoint admin = HttpEndpoint.open(local.getVertx(), adminUrl)) {
+        Supplier<String> probe =
+            () -> LocalElection.getError(admin.get("/readyz", 9999, LocalElection.TIMEOUT));
+        assertThat(probe.get()).startsWith("503");
+
+        for (Path file : Directories.listFiles(savedBlobs)) {
+          Path target = blobs.resolve(savedBlobs.relativize(file));
+          Files.createDirectories(target.getParent());
+          Files.move(file, target, StandardCopyOption.ATOMIC_MOVE);
+        }
+        waitForStatus(
+            local,
+            status -> !Readiness.listProblems(status).contains("too few replicas for voting"));
+        assertThat(probe.get()).isEqualTo("none");
       }
     }
   }

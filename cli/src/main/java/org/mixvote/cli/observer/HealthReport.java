@@ -43,6 +43,10 @@ record HealthReport(Manifest manifest, ElectionStatus status, Instant now) {
         + formatNodes(
             "Cannot vote", node -> isRunningWithoutVote(node) && isConnected(node), _ -> "")
         + formatNodes(
+            "Lacks blobs",
+            node -> node.state() == State.READY && Objects.equals(node.lacksBlobs(), true),
+            _ -> "")
+        + formatNodes(
             "Other release",
             node -> node.release() != null && !node.release().equals(release),
             node -> " runs " + node.release())

@@ -29,6 +29,7 @@ public record Health(String release, List<NodeHealth> nodes, List<Margin> margin
    * @param missedCeremony whether the committee's key was confirmed without this node
    * @param voting for a replica, whether it counts towards the answering replica's quorum
    * @param duplicateKey whether two processes use its key
+   * @param lacksBlobs for a replica, whether it has yet to copy logged blobs after its start
    */
   public record NodeHealth(
       Node node,
@@ -38,7 +39,8 @@ public record Health(String release, List<NodeHealth> nodes, List<Margin> margin
       @Nullable String alarm,
       boolean missedCeremony,
       @Nullable Boolean voting,
-      @Nullable Boolean duplicateKey) {}
+      @Nullable Boolean duplicateKey,
+      @Nullable Boolean lacksBlobs) {}
 
   /** A step that needs a minimum number of mixers or replicas. */
   public enum Threshold {

@@ -43,6 +43,7 @@ public final class DataService implements ReplicaBlobs, AutoCloseable {
   private final BlobRelay relay;
   private final BlobReader blobReader;
   private final BlobReplicator replicator;
+  private final BlobCatchUp catchUp;
   private final LogRoutes logRoutes;
   private final BlobDownloadRoutes downloadRoutes;
   private final BlobUploadRoutes uploadRoutes;
@@ -67,6 +68,7 @@ public final class DataService implements ReplicaBlobs, AutoCloseable {
     this.uploadRoutes = uploadRoutes;
     this.nodeCapacity = ReadCapacity.createNode(manifest.getTrustees().size());
     replicator.addLoggedBlobs(state.snapshots().get().blobs());
+    this.catchUp = BlobCatchUp.start(state, this::hasLocalBlob);
   }
 
   /** Opens the blob store in {@code directory}, stores {@code roll} and starts replication. */
@@ -117,6 +119,11 @@ public final class DataService implements ReplicaBlobs, AutoCloseable {
     return reference -> relay.openBlob(reference, blobReader);
   }
 
+  /** See {@link BlobCatchUp}. */
+  public boolean lacksBlobs() {
+    return catchUp.lacksBlobs();
+  }
+
   public BlobRelay getRelay() {
     return relay;
   }
@@ -160,6 +167,7 @@ public final class DataService implements ReplicaBlobs, AutoCloseable {
   @Override
   public void close() {
     relay.close();
+    catchUp.close();
     replicator.close();
     peers.close();
     uploadRoutes.close();

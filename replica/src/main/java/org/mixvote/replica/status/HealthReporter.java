@@ -59,7 +59,8 @@ record HealthReporter(
             && !ceremony.getRemovedDealers().contains(trustee.index()),
         trustee.isMixer() ? null : isVoting(trustee),
         duplicatedTrustees.contains(trustee)
-            || findPeer(trustee).filter(BoardStatus.PeerStatus::hasDuplicateKey).isPresent());
+            || findPeer(trustee).filter(BoardStatus.PeerStatus::hasDuplicateKey).isPresent(),
+        trustee.isMixer() ? null : lacksBlobs(trustee));
   }
 
   private List<Margin> listMargins() {
@@ -70,7 +71,7 @@ record HealthReporter(
             Threshold.VOTING,
             manifest.getCommittee(Role.REPLICA),
             manifest.getLogIdentity().getQuorumSize(),
-            this::isVoting));
+            replica -> isVoting(replica) && !lacksBlobs(replica)));
     for (Role role : List.of(Role.REPLICA, Role.MIXER)) {
       Committee committee = manifest.getCommittee(role);
       if (snapshot.getCeremony(role).getKey().isEmpty()) {
@@ -105,6 +106,11 @@ record HealthReporter(
     return replica.index() == replicaIndex
         ? board.participation() == Participation.VOTING
         : findPeer(replica).filter(BoardStatus.PeerStatus::canVote).isPresent();
+  }
+
+  /** Such a replica votes, but is no spare: its peers may hold the last copies of a blob. */
+  private boolean lacksBlobs(TrusteeId replica) {
+    return getObservation(replica).result().report().map(NodeReport::lacksBlobs).orElse(false);
   }
 
   private Optional<BoardStatus.PeerStatus> findPeer(TrusteeId trustee) {

@@ -17,6 +17,13 @@ public interface AdminExtension {
     return false;
   }
 
+  /**
+   * Returns whether the node has yet to confirm, since its start, that it has every logged blob.
+   */
+  default boolean lacksBlobs() {
+    return false;
+  }
+
   default void collectMetrics(MetricSet metrics) {}
 
   default void addRoutes(Router router) {}

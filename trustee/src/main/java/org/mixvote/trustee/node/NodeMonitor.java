@@ -134,6 +134,15 @@ public final class NodeMonitor implements AutoCloseable {
   }
 
   Optional<String> findReadinessProblem() {
+    return findServiceProblem()
+        .or(
+            () ->
+                extension.lacksBlobs()
+                    ? Optional.of("the replica has not copied every logged blob from its peers")
+                    : Optional.empty());
+  }
+
+  private Optional<String> findServiceProblem() {
     return extension.isServingFinalLog()
         ? findHealthProblem()
         : findHealthProblem().or(extension::findReadinessProblem).or(this::findLag);
@@ -168,7 +177,8 @@ public final class NodeMonitor implements AutoCloseable {
             .orElse(null);
     return new NodeReport(
         Release.VERSION,
-        findReadinessProblem().isEmpty(),
+        findServiceProblem().isEmpty(),
+        extension.lacksBlobs(),
         alarm,
         clock.millis(),
         requesterRunsTwice);

@@ -7,7 +7,8 @@ import org.mixvote.common.MalformedDataException;
 /**
  * What a node tells the other trustees about itself.
  *
- * @param ready whether its {@code /readyz} succeeds
+ * @param ready whether it is healthy and serves its peers and clients
+ * @param lacksBlobs see {@link AdminExtension#lacksBlobs}
  * @param alarm the name of the check that has stopped its trustee
  * @param timeMs the time of its own clock
  * @param requesterRunsTwice whether two processes with the requester's key have probed this node
@@ -15,6 +16,7 @@ import org.mixvote.common.MalformedDataException;
 public record NodeReport(
     String release,
     boolean ready,
+    @Nullable Boolean lacksBlobs,
     @Nullable String alarm,
     long timeMs,
     @Nullable Boolean requesterRunsTwice) {
