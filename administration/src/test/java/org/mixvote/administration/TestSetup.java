@@ -6,6 +6,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import org.mixvote.administration.draft.DraftFile;
 import org.mixvote.administration.draft.ElectionDraft;
 import org.mixvote.administration.registrar.RegistrarDirectory;
@@ -107,6 +108,7 @@ public final class TestSetup {
         draft,
         key,
         new VoterList(listFile, ListOptions.DEFAULT),
+        Optional.empty(),
         directory.resolve("report-" + name),
         _ -> {});
     RegistrarDirectory registrar = new RegistrarDirectory(data, key);

@@ -4,6 +4,8 @@ import java.io.BufferedReader;
 import java.io.IOException;
 import java.io.Reader;
 import java.nio.CharBuffer;
+import java.util.ArrayList;
+import java.util.List;
 
 /**
  * Yields at most one line for each read. A parser then buffers nothing beyond its current line, and
@@ -12,7 +14,7 @@ import java.nio.CharBuffer;
 final class CsvLines extends Reader {
   private final BufferedReader input;
   private CharBuffer remainder = CharBuffer.allocate(0);
-  private String line = "";
+  private final List<String> lines = new ArrayList<>();
   private long lineNumber;
 
   CsvLines(BufferedReader input, long consumedLineCount) {
@@ -20,8 +22,11 @@ final class CsvLines extends Reader {
     lineNumber = consumedLineCount;
   }
 
-  String getLine() {
-    return line;
+  /** Returns the lines that were read since the previous call. */
+  List<String> takeLines() {
+    List<String> takenLines = List.copyOf(lines);
+    lines.clear();
+    return takenLines;
   }
 
   long getLineNumber() {
@@ -35,9 +40,9 @@ final class CsvLines extends Reader {
       if (nextLine == null) {
         return -1;
       }
-      line = nextLine;
+      lines.add(nextLine);
       lineNumber++;
-      remainder = CharBuffer.wrap(line + "\n");
+      remainder = CharBuffer.wrap(nextLine + "\n");
     }
     int count = Math.min(length, remainder.remaining());
     remainder.get(buffer, offset, count);

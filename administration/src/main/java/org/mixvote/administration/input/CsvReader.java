@@ -5,6 +5,7 @@ import java.io.FilterReader;
 import java.io.IOException;
 import java.io.Reader;
 import java.io.UncheckedIOException;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
@@ -21,6 +22,8 @@ import org.mixvote.common.MalformedDataException;
 /** Finds the header of a CSV file below any title lines, and streams every row below it. */
 public final class CsvReader {
   private static final int MAXIMUM_HEADER_LINE_NUMBER = 100;
+  private static final int MAXIMUM_HEADER_LINE_COUNT = 200;
+  private static final int MAXIMUM_HEADER_LENGTH = 1 << 14;
   private static final int MAXIMUM_ROW_LENGTH = 1 << 20;
   private static final List<Character> SEPARATORS = List.of(',', ';', '\t', '|');
 
@@ -54,10 +57,15 @@ public final class CsvReader {
   /**
    * A row, which spans several lines if a quoted cell does.
    *
+   * @param lines the row's text in the file
    * @param isMisquoted whether the line could not be split, and is the only cell
    */
   public record Row(
-      long firstLineNumber, long lastLineNumber, List<String> cells, boolean isMisquoted) {
+      long firstLineNumber, List<String> lines, List<String> cells, boolean isMisquoted) {
+    public long lastLineNumber() {
+      return firstLineNumber + lines.size() - 1;
+    }
+
     /** Returns a cell without its padding. A cell beyond the row's end is empty. */
     public String getCell(int columnIndex) {
       return columnIndex < cells.size() ? CsvTable.stripPadding(cells.get(columnIndex)) : "";
@@ -71,8 +79,17 @@ public final class CsvReader {
   private final RowLengthLimiter limiter;
   private final BufferedReader reader;
   private final Header header;
+  private final List<String> titleLines;
+  private final int consumedLineCount;
 
-  private CsvReader(RowLengthLimiter limiter, BufferedReader reader, Header header) {
+  private CsvReader(
+      RowLengthLimiter limiter,
+      BufferedReader reader,
+      Header header,
+      List<String> titleLines,
+      int consumedLineCount) {
+    this.titleLines = titleLines;
+    this.consumedLineCount = consumedLineCount;
     this.limiter = limiter;
     this.reader = reader;
     this.header = header;
@@ -85,6 +102,7 @@ public final class CsvReader {
     BufferedReader reader = new BufferedReader(limiter);
     List<String> fewestMissingNames = missingColumnFinder.apply(List.of());
     int closestLineNumber = 0;
+    List<String> titleLines = new ArrayList<>();
     for (int lineNumber = 1; lineNumber <= MAXIMUM_HEADER_LINE_NUMBER; lineNumber++) {
       limiter.startRow(lineNumber);
       String line = reader.readLine();
@@ -92,20 +110,26 @@ public final class CsvReader {
         break;
       }
       for (char separator : SEPARATORS) {
-        List<String> names = splitHeader(line, separator);
+        reader.mark(2 * MAXIMUM_ROW_LENGTH);
+        List<String> headerLines = readHeaderLines(line, separator, reader);
+        List<String> names = splitHeader(String.join("\n", headerLines), separator);
         List<String> missingNames = missingColumnFinder.apply(names);
         if (missingNames.isEmpty()) {
           return new CsvReader(
               limiter,
               reader,
               new Header(
-                  lineNumber, separator, names.subList(0, countUsedCells(names)), names.size()));
+                  lineNumber, separator, names.subList(0, countUsedCells(names)), names.size()),
+              titleLines,
+              titleLines.size() + headerLines.size());
         }
+        reader.reset();
         if (missingNames.size() < fewestMissingNames.size()) {
           fewestMissingNames = missingNames;
           closestLineNumber = lineNumber;
         }
       }
+      titleLines.add(line);
     }
     String names = String.join(", ", fewestMissingNames);
     throw new MalformedDataException(
@@ -137,18 +161,36 @@ public final class CsvReader {
         header = new Header(0, separator, names, cellCount);
       }
     }
-    return new CsvReader(limiter, reader, header);
+    return new CsvReader(limiter, reader, header, List.of(), 0);
   }
 
   public Header getHeader() {
     return header;
   }
 
+  /** Returns the lines above the header, each as a row. */
+  public List<Row> listTitleRows() throws IOException {
+    return splitLines(titleLines, 1);
+  }
+
+  /** Reads each of {@code lines} as a row of its own, whatever quotes it leaves open. */
+  public List<Row> splitLines(List<String> lines, long firstLineNumber) throws IOException {
+    List<Row> rows = new ArrayList<>();
+    for (String line : lines) {
+      long lineNumber = firstLineNumber + rows.size();
+      rows.add(
+          splitStrictly(line, header.separator())
+              .map(cells -> new Row(lineNumber, List.of(line), cells, false))
+              .orElseGet(() -> splitMisquotedLine(line, lineNumber)));
+    }
+    return rows;
+  }
+
   /** Passes every row below the header to {@code consumer}, empty ones included. */
   public void readRows(IOConsumer<Row> consumer) throws IOException {
-    CsvLines lines = new CsvLines(reader, header.lineNumber());
+    CsvLines lines = new CsvLines(reader, consumedLineCount);
     while (!readWellFormedRows(lines, consumer)) {
-      consumer.accept(splitMisquotedLine(lines.getLine(), lines.getLineNumber()));
+      consumer.accept(splitMisquotedLine(lines.takeLines().getFirst(), lines.getLineNumber()));
     }
   }
 
@@ -159,7 +201,7 @@ public final class CsvReader {
     try (CSVParser parser = configureFormat(header.separator()).get().parse(lines)) {
       for (CSVRecord record : parser) {
         consumer.accept(
-            new Row(lineNumber, lines.getLineNumber(), Arrays.asList(record.values()), false));
+            new Row(lineNumber, lines.takeLines(), Arrays.asList(record.values()), false));
         lineNumber = lines.getLineNumber() + 1;
         limiter.startRow(lineNumber);
       }
@@ -183,10 +225,10 @@ public final class CsvReader {
           line.substring(1, line.length() - 1)
               .split(Pattern.quote("\"" + header.separator() + "\""), -1);
       if (cells.length == header.cellCount()) {
-        return new Row(lineNumber, lineNumber, List.of(cells), false);
+        return new Row(lineNumber, List.of(line), List.of(cells), false);
       }
     }
-    return new Row(lineNumber, lineNumber, List.of(line), true);
+    return new Row(lineNumber, List.of(line), List.of(line), true);
   }
 
   private static CSVFormat.Builder configureFormat(char separator) {
@@ -194,6 +236,52 @@ public final class CsvReader {
         .builder()
         .setDelimiter(separator)
         .setIgnoreSurroundingSpaces(separator != '\t');
+  }
+
+  /** Returns the cells of {@code text}, or empty if a quote is misplaced or left open. */
+  private static Optional<List<String>> splitStrictly(String text, char separator)
+      throws IOException {
+    try (CSVParser parser = CSVParser.parse(text, configureFormat(separator).get())) {
+      return Optional.of(parser.stream().flatMap(CSVRecord::stream).toList());
+    } catch (UncheckedIOException _) {
+      return Optional.empty();
+    }
+  }
+
+  /**
+   * Returns {@code firstLine} and the lines to which its quoted cells extend. A cell with a line
+   * break and several separators encloses rows instead: then {@code reader} is reset to its mark.
+   */
+  private static List<String> readHeaderLines(
+      String firstLine, char separator, BufferedReader reader) throws IOException {
+    List<String> lines = new ArrayList<>(List.of(firstLine));
+    int quoteCount = countOccurrences(firstLine, '"');
+    int length = firstLine.length();
+    while (quoteCount % 2 == 1
+        && lines.size() < MAXIMUM_HEADER_LINE_COUNT
+        && length < MAXIMUM_HEADER_LENGTH) {
+      String line = reader.readLine();
+      if (line == null) {
+        break;
+      }
+      lines.add(line);
+      quoteCount += countOccurrences(line, '"');
+      length += line.length();
+    }
+    List<String> multilineCells =
+        splitStrictly(String.join("\n", lines), separator).orElse(List.of()).stream()
+            .filter(cell -> cell.contains("\n"))
+            .toList();
+    if (countOccurrences(String.join("", multilineCells), '\n') == lines.size() - 1
+        && multilineCells.stream().allMatch(cell -> countOccurrences(cell, separator) < 2)) {
+      return lines;
+    }
+    reader.reset();
+    return List.of(firstLine);
+  }
+
+  private static int countOccurrences(String text, char character) {
+    return (int) text.chars().filter(other -> other == character).count();
   }
 
   private static List<String> splitHeader(String line, char separator) throws IOException {

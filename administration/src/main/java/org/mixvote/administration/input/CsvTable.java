@@ -90,7 +90,7 @@ public final class CsvTable {
 
   /** Returns the form in which column names are compared: "Time ms" equals "time_ms". */
   public static String normalizeColumnName(String name) {
-    return normalizeValue(name).replaceAll("[\\h-]", "_");
+    return normalizeValue(name).replaceAll("[\\h\\v-]", "_");
   }
 
   private static Optional<BigDecimal> parseNumber(String cell) {

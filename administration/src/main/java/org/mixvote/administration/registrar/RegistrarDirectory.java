@@ -4,6 +4,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
+import java.util.Optional;
 import java.util.function.Consumer;
 import org.mixvote.administration.draft.DraftFile;
 import org.mixvote.administration.draft.ElectionDraft;
@@ -27,6 +28,10 @@ import org.mixvote.election.participant.KeyFile;
  * the roll that it signed. It holds no code, and repeating the steps rebuilds it.
  */
 public final class RegistrarDirectory {
+  /** Ends the message of an import that fails. */
+  public static final String REBUILD_ADVICE =
+      ". To rebuild the directory of an issued roll, pass its parts with --roll-part";
+
   private static final String DRAFT_FILE_NAME = "draft.json";
   private static final String VOTERS_FILE_NAME = "voters.bin";
   private static final String SIGNED_ROLL_FILE_NAME = "signed-roll.json";
@@ -59,12 +64,15 @@ public final class RegistrarDirectory {
   /**
    * Creates {@code directory} from a voter list. If {@code summaryCheck} throws, only the report
    * remains.
+   *
+   * @param issued the assignment of an issued roll, if its directory is being rebuilt
    */
   public static ImportSummary importVoters(
       Path directory,
       DraftFile draft,
       KeyFile key,
       VoterList list,
+      Optional<Assignment> issued,
       Path reportFile,
       Consumer<ImportSummary> summaryCheck)
       throws IOException {
@@ -72,12 +80,18 @@ public final class RegistrarDirectory {
     PrivateFiles.createDirectory(directory);
     Path votersFile = directory.resolve(VOTERS_FILE_NAME);
     try {
-      ImportSummary summary = list.importRows(assignmentKey, reportFile, votersFile);
+      ImportSummary summary = list.importRows(assignmentKey, issued, reportFile, votersFile);
       summaryCheck.accept(summary);
       if (summary.acceptedCount() != draft.election().rollSize()) {
         throw new MalformedDataException(
-            "%s: has %s accepted voters, but the draft's roll_size is %s"
-                .formatted(list.file(), summary.acceptedCount(), draft.election().rollSize()));
+            "%s: has %s accepted voters, but the draft's roll_size is %s%s"
+                .formatted(
+                    list.file(),
+                    summary.acceptedCount(),
+                    draft.election().rollSize(),
+                    issued.isPresent()
+                        ? "; the list lacks voters of the roll parts, or has other names for them"
+                        : REBUILD_ADVICE));
       }
       draft.write(directory.resolve(DRAFT_FILE_NAME));
       return summary;

@@ -14,6 +14,7 @@ import org.mixvote.common.VerificationException;
 import org.mixvote.crypto.credential.RollPart;
 import org.mixvote.election.manifest.Manifest;
 import org.mixvote.election.manifest.Roll;
+import org.mixvote.election.participant.KeyFile;
 import org.mixvote.tlog.key.Signature;
 
 /** The exchange of public files by which registrars agree on the voters and on the roll. */
@@ -42,14 +43,7 @@ public final class RollSigning {
       RegistrarDirectory directory, List<Path> partFiles, Path rollFile, Path signatureFile)
       throws IOException {
     DraftFile draft = directory.getDraft();
-    List<Contribution> contributions =
-        RegistrarFiles.ROLL_PARTS.readFiles(
-            partFiles,
-            draft,
-            reader ->
-                new Contribution(
-                    Assignment.decode(reader, draft.election().rollSize()),
-                    RollPart.decode(reader)));
+    List<Contribution> contributions = readContributions(draft, partFiles);
     for (int index = 0; index < contributions.size(); index++) {
       requireSameAssignment(directory, contributions.get(index).assignment(), index);
     }
@@ -63,6 +57,14 @@ public final class RollSigning {
     return rollHash;
   }
 
+  /** Returns the assignment in the part that the registrar of {@code key} issued. */
+  public static Assignment readIssuedAssignment(DraftFile draft, KeyFile key, List<Path> partFiles)
+      throws IOException {
+    return readContributions(draft, partFiles)
+        .get(draft.election().requireRegistrarIndex(key))
+        .assignment();
+  }
+
   /** The officials' step: completes the draft with the roll that every registrar signed. */
   public static Manifest buildManifest(DraftFile draft, Path rollFile, List<Path> signatureFiles)
       throws IOException {
@@ -71,6 +73,16 @@ public final class RollSigning {
         .buildManifest(
             Roll.read(rollFile),
             RegistrarFiles.SIGNATURES.readFiles(signatureFiles, draft, Signature::decode));
+  }
+
+  private static List<Contribution> readContributions(DraftFile draft, List<Path> partFiles)
+      throws IOException {
+    return RegistrarFiles.ROLL_PARTS.readFiles(
+        partFiles,
+        draft,
+        reader ->
+            new Contribution(
+                Assignment.decode(reader, draft.election().rollSize()), RollPart.decode(reader)));
   }
 
   private static void requireSameAssignment(
@@ -87,7 +99,7 @@ public final class RollSigning {
         .readVoters(exampleIndexes::contains, entry -> exampleIds.add(entry.voter().id()));
     throw new VerificationException(
         "roll.assignment",
-        "registrar %s (%s) numbers the voters differently: its list lacks %s of your voters or has another name for them, such as the ids %s. Agree on the list, and import it again"
+        "registrar %s (%s) numbers the voters differently: its list lacks %s of your voters or has another name for them, such as the ids %s. Agree on the list, and import it again; to rebuild a directory, pass the roll parts to 'registrar import' too"
             .formatted(
                 registrarIndex,
                 directory

@@ -3,10 +3,12 @@ package org.mixvote.administration.voters;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.regex.Pattern;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /** Arranges the parts of an address as its country's post expects, and prints none twice. */
 final class AddressLayout {
@@ -19,6 +21,9 @@ final class AddressLayout {
       Set.of("DE", "ES", "FI", "FR", "IT", "MX", "US");
   private static final Pattern SHORTENED_CODE = Pattern.compile("\\d{4}( ?\\d{4})?");
   private static final Pattern EXTENDED_ZIP_CODE = Pattern.compile("^(\\d{5}) ?(\\d{4})$");
+  private static final Pattern CONVERTED_DATE =
+      Pattern.compile(
+          "(?i)\\d{4}-\\d\\d-\\d\\d.*|\\d\\d?[./]\\d\\d?[./]\\d{4}|\\d\\d?(-|\\. ?)(jan|feb|m[aä]r|mrz|apr|ma[iy]|ju[nl]|aug|sep|o[ck]t|nov|de[cz])");
   private static final int MAXIMUM_JOINED_LINE_COUNT = 16;
 
   private final AddressParts parts;
@@ -33,43 +38,84 @@ final class AddressLayout {
 
   /** Returns the lines below the name. {@code defaultCountry} is an ISO code, or empty. */
   static List<String> formatLines(
-      AddressParts parts, String defaultCountry, Consumer<String> warningListener) {
+      AddressParts parts,
+      String defaultCountry,
+      ListConventions conventions,
+      Consumer<String> warningListener) {
     String country = parts.readPart(VoterField.COUNTRY);
     AddressLayout layout =
         new AddressLayout(
             parts, country.isEmpty() ? defaultCountry : IsoCodes.findCountry(country).orElse(""));
     layout.removeLine(country);
-    layout.addStreet();
+    layout.addStreet(conventions, warningListener);
     layout.addLocality(warningListener);
     layout.lines.add(country);
     return VoterCells.requirePrintable(
         joinExcessLines(VoterCells.splitAddress(String.join("\n", layout.lines))));
   }
 
-  private void addStreet() {
-    String street = parts.getStreet();
+  private void addStreet(ListConventions conventions, Consumer<String> warningListener) {
     String number = parts.readPart(VoterField.HOUSE_NUMBER);
     String suffix = parts.readPart(VoterField.HOUSE_NUMBER_SUFFIX);
     boolean isLetter = suffix.length() == 1 && Character.isLetter(suffix.charAt(0));
     String fullNumber = number + (isLetter ? "" : " ") + suffix;
-    if (street.isEmpty() && !lines.isEmpty()) {
-      street = lines.getFirst();
+    if (CONVERTED_DATE.matcher(number).matches()) {
+      warningListener.accept(
+          "house_number \"%s\" looks like a date; a spreadsheet may have converted it"
+              .formatted(number));
     }
-    if (!hasLineWith(street, fullNumber)) {
-      removeLine(number);
-      replaceOrAddLine(
-          street,
-          NUMBER_BEFORE_STREET.contains(countryCode)
-              ? fullNumber + " " + street
-              : street + " " + fullNumber);
+    String street =
+        !parts.getStreet().isEmpty() || lines.isEmpty()
+            ? parts.getStreet()
+            : lines.stream()
+                .filter(line -> !AddressSupplements.isSupplement(line))
+                .findFirst()
+                .orElse(lines.getFirst());
+    Optional<String> streetLine =
+        lines.stream()
+            .filter(line -> containsWords(line, street) && containsWords(line, fullNumber))
+            .findFirst();
+    if (streetLine.isPresent()) {
+      if (fullNumber.isBlank()) {
+        return;
+      }
+      boolean hasHouseNumber = canBeHouseNumber(streetLine.get(), fullNumber);
+      if (!hasHouseNumber || !conventions.repeatsHouseNumbers()) {
+        warningListener.accept(
+            "house_number \"%s\" also occurs in \"%s\", and is printed %s"
+                .formatted(
+                    fullNumber.strip(), streetLine.get(), hasHouseNumber ? "once" : "twice"));
+      }
+      if (hasHouseNumber) {
+        return;
+      }
     }
+    // Lines that repeat the street column repeat its number too. Otherwise the line is a unit.
+    if (!parts.getStreet().isEmpty() && lines.stream().anyMatch(street::equalsIgnoreCase)) {
+      lines.remove(number);
+    }
+    replaceOrAddLine(
+        street,
+        NUMBER_BEFORE_STREET.contains(countryCode)
+            ? fullNumber + " " + street
+            : street + " " + fullNumber);
+  }
+
+  /** False for the number of a unit, and of a road where house numbers come first. */
+  private boolean canBeHouseNumber(String line, String number) {
+    String text = AddressSupplements.removeUnits(line);
+    String prefix = Spelling.foldWords(number) + " ";
+    return NUMBER_BEFORE_STREET.contains(countryCode)
+        ? Stream.of(text.split(",", -1))
+            .anyMatch(segment -> (Spelling.foldWords(segment) + " ").startsWith(prefix))
+        : containsWords(text, number);
   }
 
   private void addLocality(Consumer<String> warningListener) {
     String city = parts.readPart(VoterField.CITY);
     String state = parts.readPart(VoterField.STATE);
     String givenCode = parts.readPart(VoterField.POSTAL_CODE);
-    if (!givenCode.isEmpty() && hasLineWith(givenCode, city)) {
+    if (!givenCode.isEmpty() && hasLocalityLine(givenCode, city)) {
       return;
     }
     removeLine(givenCode);
@@ -100,9 +146,16 @@ final class AddressLayout {
     return countryCode.equals("US") ? EXTENDED_ZIP_CODE.matcher(code).replaceFirst("$1-$2") : code;
   }
 
-  private boolean hasLineWith(String firstPart, String secondPart) {
+  /** "19341 Exton Road" is a street, although it has the postal code and the city. */
+  private boolean hasLocalityLine(String code, String city) {
     return lines.stream()
-        .anyMatch(line -> containsWords(line, firstPart) && containsWords(line, secondPart));
+        .skip(
+            !lines.isEmpty()
+                    && lines.getFirst().startsWith(code + " ")
+                    && !lines.getFirst().equalsIgnoreCase(code + " " + city)
+                ? 1
+                : 0)
+        .anyMatch(line -> containsWords(line, code) && containsWords(line, city));
   }
 
   private static boolean containsWords(String line, String part) {
@@ -119,13 +172,18 @@ final class AddressLayout {
     int index =
         text.isEmpty()
             ? -1
-            : lines.stream().map(Spelling::foldKey).toList().lastIndexOf(Spelling.foldKey(text));
+            : lines.stream().map(AddressLayout::foldLine).toList().lastIndexOf(foldLine(text));
     if (index >= 0) {
       lines.remove(index);
     }
     if (!replacement.isBlank()) {
       lines.add(index < 0 ? lines.size() : index, replacement);
     }
+  }
+
+  /** The unit "#12" is not the number 12. */
+  private static String foldLine(String line) {
+    return (line.startsWith("#") ? "#" : "") + Spelling.foldKey(line);
   }
 
   /** Fits an envelope's window by joining the shortest adjacent lines, except the last three. */

@@ -4,6 +4,10 @@ import java.util.ArrayList;
 import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
+import java.util.function.Consumer;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.mixvote.administration.input.CsvReader;
 import org.mixvote.common.MalformedDataException;
 
@@ -27,10 +31,32 @@ final class AddressParts {
             readValues(VoterField.STREET));
   }
 
-  /** Returns the mailing address if {@code row} has one, and the residential address otherwise. */
-  static AddressParts selectAddress(VoterColumns columns, CsvReader.Row row) {
+  /**
+   * Returns the mailing address if {@code row} has one that can be delivered to, else the
+   * residence.
+   */
+  static AddressParts selectAddress(
+      VoterColumns columns, CsvReader.Row row, Consumer<String> warningListener) {
     AddressParts mailing = new AddressParts(columns, row, true);
-    return mailing.hasStreetOrLines() ? mailing : new AddressParts(columns, row, false);
+    if (mailing.hasStreet() && (mailing.hasNumber() || mailing.countSegments() > 1)) {
+      mailing
+          .findDoubt()
+          .ifPresent(
+              doubt ->
+                  warningListener.accept(
+                      "the mailing address \"%s\" %s, and is printed"
+                          .formatted(mailing.formatText(), doubt)));
+      return mailing;
+    }
+    AddressParts residence = new AddressParts(columns, row, false);
+    if (mailing.hasStreetOrLines()
+        ? !mailing.lines.equals(residence.lines)
+        : mailing.hasLocality() && !mailing.foldLocality().equals(residence.foldLocality())) {
+      warningListener.accept(
+          "the mailing address \"%s\" is incomplete, so the residence is printed"
+              .formatted(mailing.formatText()));
+    }
+    return residence;
   }
 
   /** Returns the free-form lines. */
@@ -42,8 +68,59 @@ final class AddressParts {
     return street;
   }
 
-  boolean hasStreetOrLines() {
+  /** Returns whether some line is more than an apartment, a floor or a recipient. */
+  boolean hasStreet() {
+    return streamLines().anyMatch(line -> !AddressSupplements.isSupplement(line));
+  }
+
+  private boolean hasStreetOrLines() {
     return !lines.isEmpty() || !street.isEmpty();
+  }
+
+  /** Describes why a mailing address with a street may still be undeliverable. */
+  private Optional<String> findDoubt() {
+    if (!hasNumber()) {
+      return Optional.of("has no house number");
+    }
+    if (countSegments() == 1
+        && !AddressSupplements.hasPostalCode(formatText())
+        && columns.hasField(FieldName.of(VoterField.CITY))
+        && !columns.hasField(getName(VoterField.CITY))) {
+      return Optional.of("has no postal code or city");
+    }
+    return lines.size() == 1 && street.isEmpty() && readPart(VoterField.ADDRESS).isEmpty()
+        ? Optional.of("has no first line")
+        : Optional.empty();
+  }
+
+  private boolean hasNumber() {
+    return !readPart(VoterField.HOUSE_NUMBER).isEmpty()
+        || streamLines().flatMapToInt(String::chars).anyMatch(Character::isDigit);
+  }
+
+  private boolean hasLocality() {
+    return !foldLocality().isEmpty();
+  }
+
+  private String foldLocality() {
+    return Spelling.foldKey(readPart(VoterField.POSTAL_CODE) + readPart(VoterField.CITY));
+  }
+
+  /** Counts the lines, their parts between commas, and the locality. */
+  private long countSegments() {
+    return streamLines().mapToLong(line -> line.split(",", -1).length).sum()
+        + (hasLocality() ? 1 : 0);
+  }
+
+  private Stream<String> streamLines() {
+    return Stream.concat(lines.stream(), street.lines());
+  }
+
+  private String formatText() {
+    return Stream.concat(
+            streamLines(), Stream.of(readPart(VoterField.POSTAL_CODE), readPart(VoterField.CITY)))
+        .filter(text -> !text.isEmpty())
+        .collect(Collectors.joining(", "));
   }
 
   /** Refuses the address if neither field has a value, and one of them has a placeholder. */
@@ -76,7 +153,7 @@ final class AddressParts {
           VoterCells.splitAddress(isLabel ? VoterCells.parseLabel(name, cell) : cell)) {
         if (Placeholders.isPlaceholder(field, line)) {
           placeholders.put(field, line);
-        } else {
+        } else if (!isMailing || !AddressSupplements.isEmailAddress(line)) {
           values.add(line);
         }
       }

@@ -31,14 +31,19 @@ public final class Assignment {
 
   /** Returns the roll indexes of the voters that {@code other} has at no index. */
   public BitSet findVotersAbsentFrom(Assignment other) {
-    long[] otherTags = other.toLongs();
-    Arrays.parallelSort(otherTags);
+    long[] otherTags = other.sortTags();
     long[] ownTags = toLongs();
     BitSet rollIndexes = new BitSet();
     for (int rollIndex = 0; rollIndex < ownTags.length; rollIndex++) {
       rollIndexes.set(rollIndex, Arrays.binarySearch(otherTags, ownTags[rollIndex]) < 0);
     }
     return rollIndexes;
+  }
+
+  long[] sortTags() {
+    long[] values = toLongs();
+    Arrays.parallelSort(values);
+    return values;
   }
 
   private long[] toLongs() {

@@ -9,8 +9,6 @@ import org.mixvote.common.MalformedDataException;
 
 /** Infers the country of a list's domestic addresses, where they need an order of their own. */
 final class CountryInference {
-  private static final int SAMPLE_SIZE = 1000;
-
   private final List<String> streets = new ArrayList<>();
   private final List<String> postalCodes = new ArrayList<>();
   private final List<String> states = new ArrayList<>();
@@ -20,13 +18,13 @@ final class CountryInference {
   /** Returns an ISO code, or nothing for the order "street number, postal_code city". */
   static Optional<String> inferCountry(VoterColumns columns, List<CsvReader.Row> rows) {
     CountryInference sample = new CountryInference();
-    rows.stream().limit(SAMPLE_SIZE).forEach(row -> sample.addRow(columns, row));
+    rows.forEach(row -> sample.addRow(columns, row));
     return sample.selectCountry(columns.foldHeaders(FieldName.of(VoterField.POSTAL_CODE)));
   }
 
   private void addRow(VoterColumns columns, CsvReader.Row row) {
     try {
-      AddressParts parts = AddressParts.selectAddress(columns, row);
+      AddressParts parts = AddressParts.selectAddress(columns, row, _ -> {});
       if (parts.readPart(VoterField.COUNTRY).isEmpty()) {
         streets.add(parts.getLines().isEmpty() ? parts.getStreet() : parts.getLines().getFirst());
         postalCodes.add(parts.readPart(VoterField.POSTAL_CODE));

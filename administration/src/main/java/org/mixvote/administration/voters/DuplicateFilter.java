@@ -18,7 +18,8 @@ import org.mixvote.common.MalformedDataException;
 /**
  * Passes on one row for each id, whatever the order of the file. Of equal rows the first is kept.
  * If rows with one id disagree, all are rejected: nothing tells which person is the voter. Ids that
- * differ only in separators count as one if their rows have the same name.
+ * differ only in separators count as one if their rows have the same name. An id that an excluded
+ * row has too gets a warning, and is rejected if that row states a death.
  */
 final class DuplicateFilter implements Closeable {
   private static final int MAXIMUM_ROW_COUNT_PER_ID = 1000;
@@ -31,7 +32,15 @@ final class DuplicateFilter implements Closeable {
 
     boolean conflictsWith(ComparedRow other) {
       return !candidate.getPersonHash().equals(other.candidate.getPersonHash())
-          && (id.equals(other.id) || name.equals(other.name));
+          && sharesIdWith(other);
+    }
+
+    boolean sharesIdWith(ComparedRow other) {
+      return id.equals(other.id) || name.equals(other.name);
+    }
+
+    String getFilteredCells() {
+      return candidate.decodeVoter().addressLines().getFirst();
     }
   }
 
@@ -39,6 +48,7 @@ final class DuplicateFilter implements Closeable {
   private final IOConsumer<Candidate> consumer;
   private final ExternalSorter people;
   private final List<Candidate> group = new ArrayList<>();
+  private final List<ComparedRow> excludedRows = new ArrayList<>();
   private int acceptedCount;
   private @Nullable Hash previousPersonHash;
   private long previousPersonLineNumber;
@@ -72,6 +82,12 @@ final class DuplicateFilter implements Closeable {
   }
 
   private void addToGroup(Candidate candidate) {
+    if (candidate.getKind() == Candidate.Kind.EXCLUDED) {
+      if (!group.isEmpty() && excludedRows.size() < MAXIMUM_ROW_COUNT_PER_ID) {
+        excludedRows.add(ComparedRow.of(candidate));
+      }
+      return;
+    }
     if (group.size() == MAXIMUM_ROW_COUNT_PER_ID) {
       throw new MalformedDataException(
           "line %s: more than %s rows have the id \"%s\"; the id column must identify one person"
@@ -84,7 +100,7 @@ final class DuplicateFilter implements Closeable {
   }
 
   private void resolveGroup() throws IOException {
-    if (group.size() == 1) {
+    if (group.size() == 1 && excludedRows.isEmpty()) {
       acceptCandidate(group.getFirst());
     } else {
       List<ComparedRow> rows = group.stream().map(ComparedRow::of).toList();
@@ -99,27 +115,50 @@ final class DuplicateFilter implements Closeable {
       }
     }
     group.clear();
+    excludedRows.clear();
   }
 
   private void resolvePerson(List<ComparedRow> equalRows, Optional<ComparedRow> conflict)
       throws IOException {
     Candidate first = equalRows.getFirst().candidate();
-    String cause =
+    List<ComparedRow> exclusions =
+        excludedRows.stream()
+            .filter(other -> equalRows.stream().anyMatch(other::sharesIdWith))
+            .toList();
+    Optional<String> rejection =
         conflict
             .map(
                 other ->
                     "is also on line %s, with another name or address"
                         .formatted(other.candidate().getLineNumber()))
-            .orElse(
-                "is a duplicate of line %s, which is accepted".formatted(first.getLineNumber()));
-    if (conflict.isEmpty()) {
+            .or(
+                () ->
+                    exclusions.stream()
+                        .filter(other -> DeathNotes.isContainedIn(other.getFilteredCells()))
+                        .findFirst()
+                        .map(DuplicateFilter::describeExclusion));
+    if (rejection.isEmpty()) {
       acceptCandidate(first);
+      if (!exclusions.isEmpty()) {
+        report.addWarning(
+            first.getLineNumber(),
+            "id \"%s\" %s; it gets a credential"
+                .formatted(first.decodeVoter().id(), describeExclusion(exclusions.getFirst())));
+      }
     }
-    for (ComparedRow row : equalRows.subList(conflict.isEmpty() ? 1 : 0, equalRows.size())) {
+    String cause =
+        rejection.orElse(
+            "is a duplicate of line %s, which is accepted".formatted(first.getLineNumber()));
+    for (ComparedRow row : equalRows.subList(rejection.isEmpty() ? 1 : 0, equalRows.size())) {
       report.rejectRow(
           row.candidate().getLineNumber(),
           "id \"%s\" %s".formatted(row.candidate().decodeVoter().id(), cause));
     }
+  }
+
+  private static String describeExclusion(ComparedRow row) {
+    return "is also on line %s, which is excluded with \"%s\""
+        .formatted(row.candidate().getLineNumber(), row.getFilteredCells());
   }
 
   private void acceptCandidate(Candidate candidate) throws IOException {

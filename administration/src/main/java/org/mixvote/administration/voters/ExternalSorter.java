@@ -43,7 +43,7 @@ final class ExternalSorter implements Closeable {
     run = new byte[runSize][];
   }
 
-  void addRecord(byte[] record) throws IOException {
+  synchronized void addRecord(byte[] record) throws IOException {
     run[recordCount++] = record;
     if (recordCount == run.length) {
       storeRun();

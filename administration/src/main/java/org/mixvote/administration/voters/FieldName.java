@@ -35,8 +35,12 @@ public record FieldName(VoterField field, boolean isMailing) {
     }
     // "Mail address" and "Mailadresse" usually hold e-mail addresses.
     return findField(key.substring(prefix.end()))
-        .filter(field -> field.isAddressPart() && !key.matches("mailadd?resse?"))
+        .filter(field -> field.isAddressPart() && !isMailAddressHeader(header))
         .map(field -> new FieldName(field, prefix.group("mailing") != null));
+  }
+
+  static boolean isMailAddressHeader(String header) {
+    return Spelling.foldKey(header).matches("mailadd?resse?");
   }
 
   static boolean hasAddressPrefix(String header) {

@@ -41,21 +41,21 @@ public final class ImportReport implements Closeable {
     }
   }
 
-  void rejectRow(long lineNumber, String cause) throws IOException {
+  synchronized void rejectRow(long lineNumber, String cause) throws IOException {
     rejectedCount++;
     addFinding(lineNumber, "rejected", cause);
   }
 
-  void addWarning(long lineNumber, String cause) throws IOException {
+  synchronized void addWarning(long lineNumber, String cause) throws IOException {
     warningCount++;
     addFinding(lineNumber, "warning", cause);
   }
 
-  long getRejectedCount() {
+  synchronized long getRejectedCount() {
     return rejectedCount;
   }
 
-  long getWarningCount() {
+  synchronized long getWarningCount() {
     return warningCount;
   }
 

@@ -16,6 +16,19 @@ final class Placeholders {
             |INCONNUE?|CONFIDENTIEL(?:LE)?|SANS\\ DOMICILE\\ FIXE)(?![^\\ ]))*+
           """,
           Pattern.COMMENTS);
+
+  /** Refers to another address instead of giving one. */
+  private static final Pattern REFERENCE =
+      Pattern.compile(
+          """
+          (?:SAME|SEE|AS|WIE|SIEHE|GLEICH|IDENTISCH|MEME|IDEM|COMME|VOIR|IDENTIQUE|DITT?O)
+          (?:\\ (?:AS|THE|MY|ABOVE|LEFT|HOME|RES|RESIDENCE|RESIDENTIAL|PHYSICAL|STREET|REGISTERED|ADDR|ADD?RESSE?
+            |WIE|MIT|OBEN|LINKS|WOHN(?:ADRESSE|ANSCHRIFT|SITZ|ORT)|MELDEADRESSE
+            |QUE|AU|LE|CI|DESSUS|DOMICILE|PRINCIPALE)\\b)*+
+          |SAA|S\\ A\\ A|S\\ O|DTO
+          """,
+          Pattern.COMMENTS);
+
   private static final Set<String> NULL_MARKERS = Set.of("\\N", "N/A", "n/a");
 
   /** Towns in Italy and Thailand, and the code of Namibia and of the province of Naples. */
@@ -31,7 +44,16 @@ final class Placeholders {
   static boolean isPlaceholder(VoterField field, String text) {
     String words = Spelling.foldWords(text);
     return NULL_MARKERS.contains(text)
+        || refersToAddress(field, words)
         || (PLACEHOLDER.matcher(words).matches() && !PLACE_NAMES.contains(field + " " + words));
+  }
+
+  /** AS is also the code of a state, and See the name of a town. */
+  private static boolean refersToAddress(VoterField field, String words) {
+    return field.isAddressPart()
+        && words.length() > 2
+        && !words.equals("SEE")
+        && REFERENCE.matcher(words).matches();
   }
 
   /** Tests one column of a name. Null is a surname, in any letter case. */

@@ -6,7 +6,6 @@ import java.util.Collections;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.regex.Pattern;
@@ -43,6 +42,7 @@ final class RowSelector {
   private final Map<Integer, Filter> filters = new TreeMap<>();
   private final Map<Integer, ValueCounts> observedValues = new TreeMap<>();
   private final Map<Integer, String> ineligibleValues = new TreeMap<>();
+  private final Map<Integer, String> deathNotes = new TreeMap<>();
   private final List<Integer> unusedIndexes;
   private final int minimumCellCount;
   private long excludedCount;
@@ -76,16 +76,18 @@ final class RowSelector {
     options.ignoredColumns().forEach(name -> observedValues.remove(columns.getIndex(name)));
   }
 
-  /** Thread-safe. Describes why the cells of {@code row} cannot be matched to the columns. */
-  Optional<String> findSyntaxError(CsvReader.Row row) {
-    return header.findSyntaxError(row, minimumCellCount);
+  /** Returns the number of cells up to the last column that is used. */
+  int getMinimumCellCount() {
+    return minimumCellCount;
   }
 
-  /** Counts {@code row}, and returns whether to validate it. A malformed row is never excluded. */
+  /** Returns the cells of {@code row} that the filters test. */
+  List<String> readFilteredCells(CsvReader.Row row) {
+    return filters.keySet().stream().map(row::getCell).toList();
+  }
+
+  /** Counts a well-formed {@code row}, and returns whether to validate it. */
   boolean selectRow(CsvReader.Row row) {
-    if (findSyntaxError(row).isPresent()) {
-      return true;
-    }
     for (Map.Entry<Integer, Filter> entry : filters.entrySet()) {
       String cell = row.getCell(entry.getKey());
       if (!entry.getValue().acceptedValues().contains(normalizeValue(cell))) {
@@ -97,8 +99,12 @@ final class RowSelector {
     observedValues.forEach(
         (index, counts) -> {
           String cell = row.getCell(index);
-          if (counts.addValue(cell) && INELIGIBLE_VALUE.matcher(cell).lookingAt()) {
-            ineligibleValues.putIfAbsent(index, cell);
+          if (counts.addValue(cell)) {
+            if (INELIGIBLE_VALUE.matcher(cell).lookingAt()) {
+              ineligibleValues.putIfAbsent(index, cell);
+            } else if (DeathNotes.isContainedIn(cell)) {
+              deathNotes.putIfAbsent(index, cell);
+            }
           }
         });
     return true;
@@ -127,6 +133,22 @@ final class RowSelector {
           String.join("; ", causes)
               + "; select the eligible rows with one --where HEADER=VALUE for each value, or pass --ignore-column HEADER");
     }
+  }
+
+  /** Describes the unused columns that may hold a status or a part of the address. */
+  List<String> listColumnWarnings() {
+    List<String> warnings = new ArrayList<>();
+    observedValues.forEach(
+        (index, counts) -> {
+          String name = header.names().get(index);
+          String note = deathNotes.get(index);
+          if (note != null) {
+            warnings.add(UnusedColumns.describeStatus(name, "\"%.60s\"".formatted(note)));
+          } else if (unusedIndexes.contains(index)) {
+            UnusedColumns.findWarning(name, counts).ifPresent(warnings::add);
+          }
+        });
+    return warnings;
   }
 
   /** Keeps other punctuation, which distinguishes codes such as 1 and -1. */

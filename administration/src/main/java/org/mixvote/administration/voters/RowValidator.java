@@ -1,6 +1,7 @@
 package org.mixvote.administration.voters;
 
 import java.io.IOException;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import org.apache.commons.io.function.IORunnable;
@@ -15,15 +16,23 @@ import org.mixvote.math.Parallelism;
 final class RowValidator {
   private static final int BATCH_SIZE = 1 << 14;
   private static final int MAXIMUM_BATCH_CHARACTER_COUNT = 1 << 22;
+  private static final int SAMPLE_SIZE = 1000;
   private static final int MINIMUM_RANGE_SIZE = 256;
   private static final int MAXIMUM_ROW_COUNT = Roll.MAXIMUM_SIZE;
+
+  private record SelectedRow(CsvReader.Row row, Optional<String> structureError) {}
 
   private final VoterColumns columns;
   private final RowSelector selector;
   private final AssignmentKey key;
+  private final Optional<IssuedRoll> issuedRoll;
+  private final EnclosedRows enclosedRows;
   private final ImportReport report;
   private final ExternalSorter candidates;
-  private final BatchPipeline<CsvReader.Row> pipeline = new BatchPipeline<>(this::validateBatch);
+  private final BatchPipeline<SelectedRow> pipeline = new BatchPipeline<>(this::validateBatch);
+  private final List<CsvReader.Row> firstRows = new ArrayList<>();
+  private @Nullable RowStructure structure;
+  private int sampleCharacterCount;
   private Optional<String> country;
   private @Nullable VoterParser parser;
   private int batchCharacterCount;
@@ -35,12 +44,15 @@ final class RowValidator {
       RowSelector selector,
       Optional<String> country,
       AssignmentKey key,
+      Optional<IssuedRoll> issuedRoll,
       ImportReport report,
       ExternalSorter candidates) {
     this.columns = columns;
     this.selector = selector;
     this.country = country;
     this.key = key;
+    this.issuedRoll = issuedRoll;
+    enclosedRows = new EnclosedRows(columns, selector.getMinimumCellCount());
     this.report = report;
     this.candidates = candidates;
   }
@@ -48,8 +60,16 @@ final class RowValidator {
   /** Adds each selected row of {@code csv} either to the candidates or to the rejected rows. */
   void validateRows(CsvReader csv) throws IOException {
     try (pipeline) {
-      csv.readRows(this::addRow);
+      csv.readRows(row -> splitRow(csv, row));
+      selectFirstRows();
       pipeline.submitBatch();
+    }
+    for (CsvReader.Row row : csv.listTitleRows()) {
+      if (resemblesVoter(row)) {
+        report.addWarning(
+            row.firstLineNumber(),
+            "the line resembles a voter's row, but is skipped because it is above the header");
+      }
     }
   }
 
@@ -66,6 +86,23 @@ final class RowValidator {
     return emptyCount;
   }
 
+  /** Reads the lines of {@code row} one by one if stray quotes have joined them. */
+  private void splitRow(CsvReader csv, CsvReader.Row row) throws IOException {
+    if (enclosedRows.isCertain(row) && issuedRoll.flatMap(roll -> roll.findVoter(row)).isEmpty()) {
+      for (CsvReader.Row line : csv.splitLines(row.lines(), row.firstLineNumber())) {
+        addRow(line);
+      }
+      return;
+    }
+    if (enclosedRows.isPossible(row)) {
+      report.addWarning(
+          row.firstLineNumber(),
+          "a quoted cell extends to line %s and may contain other voters' rows"
+              .formatted(row.lastLineNumber()));
+    }
+    addRow(row);
+  }
+
   private void addRow(CsvReader.Row row) throws IOException {
     rowCount++;
     if (row.isEmpty()) {
@@ -73,23 +110,86 @@ final class RowValidator {
       return;
     }
     Constraints.requireRange("the row count", rowCount - emptyCount, 0, MAXIMUM_ROW_COUNT);
-    if (!selector.selectRow(row)) {
+    if (structure != null) {
+      selectRow(structure, row);
       return;
     }
-    int batchSize = pipeline.addElement(row);
-    for (String cell : row.cells()) {
-      batchCharacterCount += cell.length() + 1;
+    firstRows.add(row);
+    sampleCharacterCount += countCharacters(row);
+    if (firstRows.size() == SAMPLE_SIZE || sampleCharacterCount > MAXIMUM_BATCH_CHARACTER_COUNT) {
+      selectFirstRows();
     }
+  }
+
+  private void selectFirstRows() throws IOException {
+    if (structure == null) {
+      structure = new RowStructure(columns, selector.getMinimumCellCount(), firstRows);
+      for (CsvReader.Row row : firstRows) {
+        selectRow(structure, row);
+      }
+      firstRows.clear();
+    }
+  }
+
+  /**
+   * A malformed row is never excluded, because its filtered cells may be those of other columns.
+   */
+  private void selectRow(RowStructure rowStructure, CsvReader.Row row) throws IOException {
+    if (issuedRoll.isEmpty()) {
+      rowStructure.requireSameColumnOrder(row);
+    }
+    Optional<String> structureError = rowStructure.findError(row);
+    if (structureError.isEmpty() && !selector.selectRow(row)) {
+      if (issuedRoll.isEmpty()) {
+        addExcludedRow(row);
+      }
+      return;
+    }
+    int batchSize = pipeline.addElement(new SelectedRow(row, structureError));
+    batchCharacterCount += countCharacters(row);
     if (batchSize == BATCH_SIZE || batchCharacterCount > MAXIMUM_BATCH_CHARACTER_COUNT) {
       pipeline.submitBatch();
       batchCharacterCount = 0;
     }
   }
 
-  private void validateBatch(List<CsvReader.Row> batch) throws IOException {
+  private void addExcludedRow(CsvReader.Row row) throws IOException {
+    String id;
+    try {
+      id = VoterCells.parseId(columns.readCells(row, FieldName.of(VoterField.ID)));
+    } catch (MalformedDataException _) {
+      // No accepted row can have this id.
+      return;
+    }
+    Voter voter =
+        new Voter(
+            id,
+            VoterCells.joinUnchecked(columns.readNameCells(row)),
+            List.of(VoterCells.joinUnchecked(selector.readFilteredCells(row))),
+            "");
+    candidates.addRecord(
+        Candidate.encode(Candidate.Kind.EXCLUDED, voter, row.firstLineNumber(), key));
+  }
+
+  private boolean resemblesVoter(CsvReader.Row row) {
+    try {
+      return parser != null
+          && selector.getMinimumCellCount() <= row.cells().size()
+          && parser.parseRow(row).voter().id().matches("\\P{L}+|\\S*\\d\\S*");
+    } catch (MalformedDataException _) {
+      return false;
+    }
+  }
+
+  private static int countCharacters(CsvReader.Row row) {
+    return row.lines().stream().mapToInt(String::length).sum();
+  }
+
+  private void validateBatch(List<SelectedRow> batch) throws IOException {
     if (parser == null) {
-      country = country.or(() -> CountryInference.inferCountry(columns, batch));
-      parser = new VoterParser(columns, country);
+      List<CsvReader.Row> rows = batch.stream().map(SelectedRow::row).limit(SAMPLE_SIZE).toList();
+      country = country.or(() -> CountryInference.inferCountry(columns, rows));
+      parser = new VoterParser(columns, country, ListConventions.infer(columns, rows));
     }
     VoterParser batchParser = parser;
     IORunnable[] results = new IORunnable[batch.size()];
@@ -107,28 +207,63 @@ final class RowValidator {
   }
 
   /** Thread-safe. Returns the action that records the result, which is not. */
-  private IORunnable validateRow(VoterParser rowParser, CsvReader.Row row) {
+  private IORunnable validateRow(VoterParser rowParser, SelectedRow selected) {
+    CsvReader.Row row = selected.row();
     long lineNumber = row.firstLineNumber();
+    Optional<Voter> issuedVoter = issuedRoll.flatMap(roll -> roll.findVoter(row));
     try {
-      Optional<String> syntaxError = selector.findSyntaxError(row);
-      if (syntaxError.isPresent()) {
-        throw new MalformedDataException("the row " + syntaxError.get());
+      if (selected.structureError().isPresent()) {
+        throw new MalformedDataException(
+            "the row " + selected.structureError().get() + describeCellError(rowParser, row));
       }
       VoterParser.ParsedRow parsed = rowParser.parseRow(row);
-      byte[] candidate = Candidate.encode(parsed.voter(), lineNumber, key);
-      return () -> {
-        candidates.addRecord(candidate);
-        for (String warning : parsed.warnings()) {
-          report.addWarning(lineNumber, warning);
-        }
-      };
+      if (issuedRoll.isPresent() && issuedVoter.isEmpty()) {
+        throw new MalformedDataException("the roll parts have no voter with this id and name");
+      }
+      return prepareCandidate(Candidate.Kind.VALID, parsed, issuedVoter, lineNumber);
     } catch (MalformedDataException rejection) {
       String cause =
           rejection.getMessage()
               + (row.lastLineNumber() > lineNumber
                   ? " (the row extends to line " + row.lastLineNumber() + ")"
                   : "");
-      return () -> report.rejectRow(lineNumber, cause);
+      if (issuedVoter.isEmpty()) {
+        return () -> report.rejectRow(lineNumber, cause);
+      }
+      VoterParser.ParsedRow unchecked =
+          new VoterParser.ParsedRow(
+              rowParser.parseUnchecked(row, issuedVoter.get()),
+              List.of(cause + "; the voter is on the issued roll, so proofread the envelope"));
+      return prepareCandidate(Candidate.Kind.UNCHECKED, unchecked, issuedVoter, lineNumber);
     }
+  }
+
+  /** In a row with too many cells, an invalid one shows where they are shifted. */
+  private String describeCellError(VoterParser rowParser, CsvReader.Row row) {
+    try {
+      if (row.cells().size() > columns.getHeader().cellCount()) {
+        rowParser.parseRow(row);
+      }
+      return "";
+    } catch (MalformedDataException error) {
+      return " (" + error.getMessage() + ")";
+    }
+  }
+
+  private IORunnable prepareCandidate(
+      Candidate.Kind kind,
+      VoterParser.ParsedRow parsed,
+      Optional<Voter> issuedVoter,
+      long lineNumber) {
+    byte[] candidate =
+        issuedVoter.isPresent()
+            ? Candidate.encodeIssued(kind, parsed.voter(), issuedVoter.get(), lineNumber, key)
+            : Candidate.encode(kind, parsed.voter(), lineNumber, key);
+    return () -> {
+      candidates.addRecord(candidate);
+      for (String warning : parsed.warnings()) {
+        report.addWarning(lineNumber, warning);
+      }
+    };
   }
 }

@@ -24,6 +24,15 @@ public final class ValueCounts {
     return isNew;
   }
 
+  /** Returns whether some values have no count of their own. */
+  boolean hasOverflowed() {
+    return counts.size() > maximumValueCount;
+  }
+
+  boolean isOverflowLabel(String value) {
+    return hasOverflowed() && value.equals(OTHER_VALUES);
+  }
+
   public SortedMap<String, Long> toMap() {
     return new TreeMap<>(counts);
   }

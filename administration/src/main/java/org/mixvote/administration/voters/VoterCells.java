@@ -15,7 +15,8 @@ final class VoterCells {
   private static final Pattern SCIENTIFIC_NUMBER =
       Pattern.compile("\\d([.,]\\d+[eE]\\+?|[eE]\\+)\\d+");
   private static final Pattern WHOLE_NUMBER = Pattern.compile("(\\d+)[.,]00?");
-  private static final Pattern SPREADSHEET_ERROR = Pattern.compile("#(#+|N/A|NV|[A-Z/0]{3,}[!?])");
+  private static final Pattern GROUPED_WHOLE_NUMBER =
+      Pattern.compile("([1-9]\\d{0,2}([ '’.,])\\d{3}(?:\\2\\d{3})*)(?!\\2)[.,]00?");
 
   /** The two ways in which exports mark a number as text: {@code ="007"} and {@code '007}. */
   private static final Pattern TEXT_MARKER = Pattern.compile("=\"(.*)\"|'(\\d+)");
@@ -28,14 +29,7 @@ final class VoterCells {
         cells.stream()
             .map(cell -> parseLabel(FieldName.of(VoterField.ID), cleanLine("id", cell)))
             .toList();
-    String id =
-        parts.size() == 1
-            ? parts.getFirst()
-            : cleanLine(
-                "id",
-                parts.stream()
-                    .map(part -> part.replace("\\", "\\\\").replace("-", "\\-"))
-                    .collect(Collectors.joining("-")));
+    String id = cleanLine("id", joinIdParts(parts));
     if (id.chars().noneMatch(Character::isLetterOrDigit)) {
       throw createError("id", id, "has no letter or digit");
     }
@@ -45,8 +39,25 @@ final class VoterCells {
     return id;
   }
 
+  static String joinIdParts(List<String> parts) {
+    return parts.size() == 1
+        ? parts.getFirst()
+        : parts.stream()
+            .map(part -> part.replace("\\", "\\\\").replace("-", "\\-"))
+            .collect(Collectors.joining("-"));
+  }
+
   /** Parses a value that is text but looks like a number to a spreadsheet: 8001.0 is 8001. */
   static String parseLabel(FieldName field, String cell) {
+    Matcher groupedNumber =
+        GROUPED_WHOLE_NUMBER.matcher(Normalizer.normalize(cell, Normalizer.Form.NFKC));
+    return groupedNumber.matches()
+        ? groupedNumber.group(1).replace(groupedNumber.group(2), "")
+        : parseUngroupedLabel(field, cell);
+  }
+
+  /** Like {@link #parseLabel}, but keeps a number with thousands separators as it is written. */
+  static String parseUngroupedLabel(FieldName field, String cell) {
     String label = Normalizer.normalize(cell, Normalizer.Form.NFKC);
     if (label.chars().allMatch(Character::isDigit)) {
       return label;
@@ -95,9 +106,13 @@ final class VoterCells {
 
   /** Returns the value of a cell without a text marker. */
   static String unwrapCell(FieldName field, String cell) {
-    if (cell.startsWith("#") && SPREADSHEET_ERROR.matcher(cell).matches()) {
+    if (DamagedText.isErrorValue(field.field(), cell)) {
       throw createError(field.toString(), cell, "is a spreadsheet's error value");
     }
+    return removeTextMarker(cell);
+  }
+
+  static String removeTextMarker(String cell) {
     if (cell.startsWith("=") || cell.startsWith("'")) {
       Matcher marked = TEXT_MARKER.matcher(cell);
       if (marked.matches()) {
@@ -107,29 +122,26 @@ final class VoterCells {
     return cell;
   }
 
-  /** Composes accents, removes invisible padding and reduces white space to single spaces. */
+  /** Joins {@code cells} into one printable line, whatever they hold. */
+  static String joinUnchecked(List<String> cells) {
+    String line = normalizeLine(String.join(" ", cells));
+    return line.codePoints()
+        .filter(codePoint -> !Character.isISOControl(codePoint))
+        .limit(MAXIMUM_LINE_LENGTH)
+        .collect(StringBuilder::new, StringBuilder::appendCodePoint, StringBuilder::append)
+        .toString();
+  }
+
   private static String cleanLine(String fieldName, String text) {
-    StringBuilder line = new StringBuilder(text.length());
-    for (int index = 0; index < text.length(); index++) {
-      char character = text.charAt(index);
-      if (Character.isWhitespace(character) || Character.isSpaceChar(character)) {
-        if (!line.isEmpty() && line.charAt(line.length() - 1) != ' ') {
-          line.append(' ');
-        }
-      } else if (character == '\ufffd'
-          || character == '?'
-          || Character.isISOControl(character)
-          || isMisdecodedUtf8(text, index)) {
-        throw createError(
-            fieldName,
-            text,
-            "has the character U+%04X, which indicates a wrong encoding; export the list again as UTF-8"
-                .formatted((int) character));
-      } else if (character != '\u200b' && character != '\ufeff' && character != '\u00ad') {
-        line.append(character);
-      }
+    int damageIndex = DamagedText.findMisdecodedIndex(text);
+    if (damageIndex >= 0) {
+      throw createError(
+          fieldName,
+          text,
+          "has the character U+%04X, which indicates a wrong encoding; export the list again as UTF-8"
+              .formatted((int) text.charAt(damageIndex)));
     }
-    String composed = Normalizer.normalize(line, Normalizer.Form.NFC).strip();
+    String composed = normalizeLine(text);
     if (composed.length() > MAXIMUM_LINE_LENGTH) {
       throw createError(
           fieldName, composed, "has more than " + MAXIMUM_LINE_LENGTH + " characters");
@@ -137,12 +149,20 @@ final class VoterCells {
     return composed;
   }
 
-  /** Detects a UTF-8 letter that an earlier program read as Latin-1, as in "MÃ¼ller". */
-  private static boolean isMisdecodedUtf8(String text, int index) {
-    return text.charAt(index) == 'Ã'
-        && index + 1 < text.length()
-        && text.charAt(index + 1) > 0xa0
-        && text.charAt(index + 1) < 0xc0;
+  /** Composes accents, removes invisible padding and reduces white space to single spaces. */
+  private static String normalizeLine(String text) {
+    StringBuilder line = new StringBuilder(text.length());
+    for (int index = 0; index < text.length(); index++) {
+      char character = text.charAt(index);
+      if (Character.isWhitespace(character) || Character.isSpaceChar(character)) {
+        if (!line.isEmpty() && line.charAt(line.length() - 1) != ' ') {
+          line.append(' ');
+        }
+      } else if (character != '\u200b' && character != '\ufeff' && character != '\u00ad') {
+        line.append(character);
+      }
+    }
+    return Normalizer.normalize(line, Normalizer.Form.NFC).strip();
   }
 
   private static MalformedDataException createError(String fieldName, String value, String cause) {

@@ -14,6 +14,14 @@ import org.mixvote.common.MalformedDataException;
 
 /** The columns from which each field of one voter list is read. */
 final class VoterColumns {
+  private static final List<VoterField> NAME_FIELDS =
+      List.of(
+          VoterField.FIRST_NAME,
+          VoterField.MIDDLE_NAME,
+          VoterField.NAME,
+          VoterField.LAST_NAME,
+          VoterField.NAME_SUFFIX);
+
   private final CsvReader.Header header;
   private final Map<FieldName, List<Integer>> indexes;
 
@@ -87,6 +95,12 @@ final class VoterColumns {
     return indexes.values().stream().flatMap(Collection::stream).collect(Collectors.toSet());
   }
 
+  Stream<Integer> streamAddressIndexes() {
+    return indexes.entrySet().stream()
+        .filter(entry -> entry.getKey().field().isAddressPart())
+        .flatMap(entry -> entry.getValue().stream());
+  }
+
   /** Returns the cells of {@code field} in {@code row}, without text markers. */
   List<String> readCells(CsvReader.Row row, FieldName field) {
     List<String> cells = new ArrayList<>();
@@ -94,6 +108,21 @@ final class VoterColumns {
       cells.add(VoterCells.unwrapCell(field, row.getCell(index)));
     }
     return cells;
+  }
+
+  /** Returns the non-empty cells of {@code fields} in {@code row}, without checking them. */
+  List<String> readUncheckedCells(
+      CsvReader.Row row, Collection<VoterField> fields, boolean isMailing) {
+    return fields.stream()
+        .flatMap(field -> getIndexes(new FieldName(field, isMailing)).stream())
+        .map(index -> VoterCells.removeTextMarker(row.getCell(index)))
+        .filter(cell -> !cell.isEmpty())
+        .toList();
+  }
+
+  /** Returns the non-empty cells of every part of the name, without checking them. */
+  List<String> readNameCells(CsvReader.Row row) {
+    return readUncheckedCells(row, NAME_FIELDS, /* isMailing= */ false);
   }
 
   private static Map<FieldName, List<Integer>> recognizeColumns(
@@ -110,6 +139,23 @@ final class VoterColumns {
                     .ifPresent(
                         field ->
                             indexes.computeIfAbsent(field, _ -> new ArrayList<>()).add(index)));
+    FieldName mailingAddress = new FieldName(VoterField.ADDRESS, true);
+    List<FieldName> mailingFields =
+        Stream.concat(indexes.keySet().stream(), options.columns().keySet().stream())
+            .filter(FieldName::isMailing)
+            .toList();
+    // Beside "Mail city" and no other first line, "Mail address" is no e-mail address.
+    if (!mailingFields.isEmpty()
+        && !mailingFields.contains(mailingAddress)
+        && !mailingFields.contains(new FieldName(VoterField.STREET, true))) {
+      IntStream.range(0, names.size())
+          .filter(
+              index ->
+                  FieldName.isMailAddressHeader(names.get(index))
+                      && !assignedKeys.contains(Spelling.foldKey(names.get(index))))
+          .findFirst()
+          .ifPresent(index -> indexes.put(mailingAddress, List.of(index)));
+    }
     return indexes;
   }
 

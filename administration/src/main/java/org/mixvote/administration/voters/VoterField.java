@@ -56,6 +56,6 @@ enum VoterField {
   }
 
   private static String matchAddressLine(int lineNumber) {
-    return "(addr|address|addressline|adresse|adresszeile)" + lineNumber;
+    return "(addr?|address|(addr?|address)line|adresse|adresszeile)" + lineNumber;
   }
 }

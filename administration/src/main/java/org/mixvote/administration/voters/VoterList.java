@@ -7,7 +7,9 @@ import java.io.OutputStream;
 import java.io.Reader;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.atomic.AtomicReference;
+import org.apache.commons.io.function.IOConsumer;
 import org.mixvote.administration.input.CsvReader;
 import org.mixvote.administration.input.TextFiles;
 import org.mixvote.common.DurableFiles;
@@ -19,19 +21,30 @@ public record VoterList(Path file, ListOptions options) {
 
   /** Checks every row, and creates {@code reportFile}. */
   public ImportSummary checkRows(Path reportFile) throws IOException {
-    return readRows(AssignmentKey.generate(), reportFile, OutputStream.nullOutputStream());
+    return readRows(
+        AssignmentKey.generate(), Optional.empty(), reportFile, OutputStream.nullOutputStream());
   }
 
   /** Like {@link #checkRows}, and writes the accepted voters to a new {@link VoterStore} file. */
   public ImportSummary importRows(AssignmentKey key, Path reportFile, Path storeFile)
       throws IOException {
+    return importRows(key, Optional.empty(), reportFile, storeFile);
+  }
+
+  /**
+   * With an {@code issued} assignment, accepts its voters and no others: see {@link IssuedRoll}.
+   */
+  public ImportSummary importRows(
+      AssignmentKey key, Optional<Assignment> issued, Path reportFile, Path storeFile)
+      throws IOException {
     AtomicReference<ImportSummary> summary = new AtomicReference<>();
     DurableFiles.createSecretFile(
-        storeFile, store -> summary.set(readRows(key, reportFile, store)));
+        storeFile, store -> summary.set(readRows(key, issued, reportFile, store)));
     return requireNonNull(summary.get());
   }
 
-  private ImportSummary readRows(AssignmentKey key, Path reportFile, OutputStream store)
+  private ImportSummary readRows(
+      AssignmentKey key, Optional<Assignment> issued, Path reportFile, OutputStream store)
       throws IOException {
     VoterStore.writeHeader(store);
     return TextFiles.parseFile(
@@ -39,7 +52,7 @@ public record VoterList(Path file, ListOptions options) {
         MAXIMUM_BYTE_COUNT,
         options.encoding(),
         ", or name its encoding, as in --encoding windows-1252",
-        reader -> sortRows(openCsv(reader), key, reportFile, store));
+        reader -> sortRows(openCsv(reader), key, issued, reportFile, store));
   }
 
   private CsvReader openCsv(Reader reader) throws IOException {
@@ -64,27 +77,41 @@ public record VoterList(Path file, ListOptions options) {
   }
 
   private ImportSummary sortRows(
-      CsvReader csv, AssignmentKey key, Path reportFile, OutputStream store) throws IOException {
+      CsvReader csv,
+      AssignmentKey key,
+      Optional<Assignment> issued,
+      Path reportFile,
+      OutputStream store)
+      throws IOException {
     VoterColumns columns = new VoterColumns(csv.getHeader(), options);
     RowSelector selector = new RowSelector(columns, options);
     VoterSample sample = new VoterSample();
     Path directory = requireNonNull(reportFile.toAbsolutePath().getParent());
     try (ImportReport report = new ImportReport(directory);
         ExternalSorter candidates = new ExternalSorter(directory);
-        ExternalSorter voters = new ExternalSorter(directory);
-        DuplicateFilter filter =
-            new DuplicateFilter(
-                directory,
-                report,
-                accepted -> {
-                  voters.addRecord(accepted.getOrderedRecord());
-                  sample.addVoter(accepted.getLineNumber(), accepted.decodeVoter());
-                })) {
+        ExternalSorter voters = new ExternalSorter(directory)) {
+      IOConsumer<Candidate> consumer =
+          accepted -> {
+            voters.addRecord(accepted.getOrderedRecord());
+            sample.addVoter(accepted.getLineNumber(), accepted.decodeVoter());
+          };
+      Optional<IssuedRoll> roll =
+          issued.map(assignment -> new IssuedRoll(assignment, key, columns));
       RowValidator validator =
-          new RowValidator(columns, selector, options.country(), key, report, candidates);
+          new RowValidator(columns, selector, options.country(), key, roll, report, candidates);
       validator.validateRows(csv);
-      selector.requireNoUnusedStatus();
-      int acceptedCount = filter.filterCandidates(candidates);
+      int acceptedCount;
+      if (roll.isPresent()) {
+        acceptedCount = roll.get().filterCandidates(candidates, report, consumer);
+      } else {
+        selector.requireNoUnusedStatus();
+        try (DuplicateFilter filter = new DuplicateFilter(directory, report, consumer)) {
+          acceptedCount = filter.filterCandidates(candidates);
+        }
+      }
+      for (String warning : selector.listColumnWarnings()) {
+        report.addWarning(csv.getHeader().lineNumber(), warning);
+      }
       voters.drainRecords(
           record -> RecordFile.writeRecord(store, Candidate.extractStoredRecord(record)));
       return new ImportSummary(

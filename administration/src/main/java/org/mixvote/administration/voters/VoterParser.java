@@ -1,8 +1,10 @@
 package org.mixvote.administration.voters;
 
 import java.util.ArrayList;
+import java.util.EnumSet;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import org.mixvote.administration.input.CsvReader;
@@ -13,42 +15,81 @@ final class VoterParser {
   /** Spreadsheets keep 15 significant digits of a number. */
   private static final Pattern TRUNCATED_NUMBER = Pattern.compile("[1-9]\\d{14}0+");
 
+  private static final List<Set<VoterField>> UNCHECKED_ADDRESS_LINES =
+      List.of(
+          EnumSet.of(VoterField.ADDRESS),
+          EnumSet.of(VoterField.ADDRESS_2),
+          EnumSet.range(VoterField.ADDRESS_3, VoterField.ADDRESS_9),
+          EnumSet.range(VoterField.STREET, VoterField.HOUSE_NUMBER_SUFFIX),
+          EnumSet.range(VoterField.POSTAL_CODE, VoterField.STATE),
+          EnumSet.of(VoterField.COUNTRY));
+
   /** {@code warnings} states what someone should check in the row. */
   record ParsedRow(Voter voter, List<String> warnings) {}
 
   private final VoterColumns columns;
   private final String defaultCountry;
-  private final String foldedIdHeader;
+  private final ListConventions conventions;
 
-  VoterParser(VoterColumns columns, Optional<String> defaultCountry) {
+  VoterParser(VoterColumns columns, Optional<String> defaultCountry, ListConventions conventions) {
     this.columns = columns;
     this.defaultCountry = defaultCountry.orElse("");
-    foldedIdHeader = columns.foldHeaders(FieldName.of(VoterField.ID));
+    this.conventions = conventions;
   }
 
   /** Returns the voter of {@code row}, or throws {@link MalformedDataException} with the cause. */
   ParsedRow parseRow(CsvReader.Row row) {
     List<String> warnings = new ArrayList<>();
-    if (row.lastLineNumber() > row.firstLineNumber()
-        && row.cells().stream().anyMatch(this::resemblesRows)) {
-      warnings.add(
-          "a quoted cell extends to line %s and may contain other voters' rows"
-              .formatted(row.lastLineNumber()));
-    }
-    return new ParsedRow(
+    Voter voter =
         new Voter(
             parseId(row, warnings),
             parseName(row, warnings),
             parseAddress(row, warnings),
-            parseLanguage(row, warnings)),
-        warnings);
+            parseLanguage(row, warnings));
+    for (String line : voter.listEnvelopeLines()) {
+      if (DeathNotes.isContainedIn(line)) {
+        throw new MalformedDataException(
+            "the name or address \"%s\" states a death".formatted(line));
+      }
+    }
+    return new ParsedRow(voter, warnings);
+  }
+
+  /** Completes {@code voter} from a {@code row} that {@link #parseRow} refuses. */
+  Voter parseUnchecked(CsvReader.Row row, Voter voter) {
+    List<String> addressLines;
+    try {
+      addressLines = parseAddress(row, new ArrayList<>());
+    } catch (MalformedDataException _) {
+      addressLines = readUncheckedAddress(row);
+    }
+    return new Voter(
+        voter.id(),
+        voter.name(),
+        addressLines,
+        IsoCodes.findLanguage(readLanguage(row)).orElse(""));
+  }
+
+  private List<String> readUncheckedAddress(CsvReader.Row row) {
+    boolean isMailing =
+        columns
+            .readUncheckedCells(
+                row, EnumSet.range(VoterField.ADDRESS, VoterField.STREET), /* isMailing= */ true)
+            .stream()
+            .anyMatch(
+                cell ->
+                    !DamagedText.isErrorValue(VoterField.ADDRESS, cell)
+                        && !Placeholders.isPlaceholder(VoterField.ADDRESS, cell));
+    List<String> lines = new ArrayList<>();
+    for (Set<VoterField> fields : UNCHECKED_ADDRESS_LINES) {
+      lines.add(VoterCells.joinUnchecked(columns.readUncheckedCells(row, fields, isMailing)));
+    }
+    lines.removeIf(String::isEmpty);
+    return lines;
   }
 
   private String parseId(CsvReader.Row row, List<String> warnings) {
     String id = VoterCells.parseId(columns.readCells(row, FieldName.of(VoterField.ID)));
-    if (columns.getHeader().isPresent() && Spelling.foldKey(id).equals(foldedIdHeader)) {
-      throw new MalformedDataException("the row repeats the header");
-    }
     if (row.firstLineNumber() == 1
         && row.cells().stream().filter(cell -> FieldName.findByHeader(cell).isPresent()).count()
             > 1) {
@@ -73,13 +114,30 @@ final class VoterParser {
     boolean hasSeparateParts =
         columns.hasField(FieldName.of(VoterField.LAST_NAME))
             && columns.hasField(FieldName.of(VoterField.FIRST_NAME));
+    boolean startsWithFirstName = name.startsWith(firstName + " ");
     boolean isComplete =
         columns.getIndexes(FieldName.of(VoterField.NAME)).size() > 1
-            || (hasSeparateParts ? !name.isEmpty() : name.startsWith(firstName + " "));
+            || (hasSeparateParts
+                ? !name.isEmpty()
+                : startsWithFirstName && conventions.hasFullNames());
+    if (startsWithFirstName && !isComplete) {
+      warnings.add(
+          "name \"%s\" starts with first_name \"%s\"; both are printed".formatted(name, firstName));
+    }
+    if (hasSeparateParts
+        && !name.isEmpty()
+        && !(hasInitialOf(name, firstName) && hasInitialOf(name, lastName))) {
+      warnings.add(
+          "name \"%s\" is printed instead of \"%s %s\"".formatted(name, firstName, lastName));
+    }
     if (!isComplete) {
       name = String.join(" ", firstName, readNamePart(row, VoterField.MIDDLE_NAME), name, lastName);
     }
     return VoterCells.parseName(name.strip().endsWith(" " + suffix) ? name : name + " " + suffix);
+  }
+
+  private static boolean hasInitialOf(String name, String part) {
+    return (" " + Spelling.foldWords(name)).contains(" %.1s".formatted(Spelling.foldWords(part)));
   }
 
   private String readNamePart(CsvReader.Row row, VoterField field) {
@@ -90,24 +148,34 @@ final class VoterParser {
   }
 
   private List<String> parseAddress(CsvReader.Row row, List<String> warnings) {
-    AddressParts parts = AddressParts.selectAddress(columns, row);
+    AddressParts parts = AddressParts.selectAddress(columns, row, warnings::add);
     parts.requireNoPlaceholder(VoterField.ADDRESS, VoterField.STREET);
     parts.requireNoPlaceholder(VoterField.CITY, VoterField.POSTAL_CODE);
-    if (!parts.hasStreetOrLines()) {
+    if (!parts.hasStreet()) {
       warnings.add("the address has no street");
     }
     for (VoterField field :
         List.of(VoterField.HOUSE_NUMBER, VoterField.POSTAL_CODE, VoterField.CITY)) {
       warnIfEmpty(parts.getName(field), parts.readPart(field), warnings);
     }
-    return AddressLayout.formatLines(parts, defaultCountry, warnings::add);
+    List<String> lines =
+        AddressLayout.formatLines(parts, defaultCountry, conventions, warnings::add);
+    if (!parts.getLines().isEmpty()
+        && lines.stream().flatMapToInt(String::codePoints).noneMatch(Character::isLetter)) {
+      throw new MalformedDataException(
+          "address \"%s\" has no letter".formatted(String.join(", ", lines)));
+    }
+    return lines;
+  }
+
+  private String readLanguage(CsvReader.Row row) {
+    return columns.getIndexes(FieldName.of(VoterField.LANGUAGE)).stream()
+        .map(row::getCell)
+        .collect(Collectors.joining("-"));
   }
 
   private String parseLanguage(CsvReader.Row row, List<String> warnings) {
-    String text =
-        columns.getIndexes(FieldName.of(VoterField.LANGUAGE)).stream()
-            .map(row::getCell)
-            .collect(Collectors.joining("-"));
+    String text = readLanguage(row);
     if (Placeholders.isPlaceholder(VoterField.LANGUAGE, text)) {
       return "";
     }
@@ -130,12 +198,5 @@ final class VoterParser {
     if (value.isEmpty() && columns.hasField(field)) {
       warnings.add(field + " is empty");
     }
-  }
-
-  private boolean resemblesRows(String cell) {
-    CsvReader.Header header = columns.getHeader();
-    return cell.lines().count() > 1
-        && cell.chars().filter(character -> character == header.separator()).count()
-            >= header.names().size() - 1;
   }
 }

@@ -199,13 +199,14 @@ class VoterListTest {
   }
 
   @Test
-  void warnsOfRowsThatStrayQuotesEnclose() throws IOException {
+  void readsRowsThatStrayQuotesEnclose() throws IOException {
     Result result =
         importText("id,name,address,note\n1,Ann,Bern,\"x\n2,Bob,Chur,\n3,Eve,Sion,y\"\n");
 
+    assertThat(result.voters()).map(Voter::id).containsExactlyInAnyOrder("2", "3");
     assertThat(result.summary().firstFindings())
         .containsExactly(
-            "line 2: warning: a quoted cell extends to line 4 and may contain other voters' rows");
+            "line 2: rejected: the row has a quoted cell that is not closed properly; double each quote inside a cell");
     assertThat(result.summary().ignoredColumns()).containsExactly("note");
   }
 

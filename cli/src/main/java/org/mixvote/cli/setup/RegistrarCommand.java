@@ -7,6 +7,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.Callable;
 import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 import org.mixvote.administration.draft.DraftFile;
 import org.mixvote.administration.registrar.RegistrarDirectory;
 import org.mixvote.administration.registrar.RollSigning;
@@ -19,6 +20,7 @@ import org.mixvote.cli.UsageException;
 import org.mixvote.cli.key.KeyOptions;
 import org.mixvote.common.Hash;
 import org.mixvote.common.MalformedDataException;
+import org.mixvote.election.participant.KeyFile;
 import org.mixvote.election.participant.Role;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -48,6 +50,14 @@ public final class RegistrarCommand {
     @Mixin DraftOption draftOption;
     @Mixin KeyOptions key;
 
+    @Option(
+        names = "--roll-part",
+        arity = "1..*",
+        paramLabel = "FILE",
+        description =
+            "To rebuild a directory: the issued roll parts of all registrars. Exactly their voters are accepted.")
+    @Nullable List<Path> partFiles;
+
     @Override
     public Integer call() throws IOException {
       if (list.reportFile
@@ -60,12 +70,16 @@ public final class RegistrarCommand {
       OutputFiles.prepareNewFiles(data.directory);
       list.prepareReportFile();
       DraftFile draft = draftOption.readDraft();
+      KeyFile registrarKey = key.readKey(Role.REGISTRAR);
       ImportSummary summary =
           RegistrarDirectory.importVoters(
               data.directory,
               draft,
-              key.readKey(Role.REGISTRAR),
+              registrarKey,
               list.getVoterList(),
+              partFiles == null
+                  ? Optional.empty()
+                  : Optional.of(RollSigning.readIssuedAssignment(draft, registrarKey, partFiles)),
               list.reportFile,
               this::checkSummary);
       output.printResult(
@@ -78,8 +92,8 @@ public final class RegistrarCommand {
     private void checkSummary(ImportSummary summary) {
       output.printProgress(summary.formatText(list.reportFile).stripTrailing());
       Optional<String> error = list.findRejectionError(summary);
-      if (error.isPresent()) {
-        throw new MalformedDataException(error.get());
+      if (error.isPresent() && partFiles == null) {
+        throw new MalformedDataException(error.get() + RegistrarDirectory.REBUILD_ADVICE);
       }
     }
   }

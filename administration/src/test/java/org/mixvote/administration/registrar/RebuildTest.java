@@ -1,0 +1,125 @@
+package org.mixvote.administration.registrar;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Optional;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.mixvote.administration.TestSetup;
+import org.mixvote.administration.voters.ImportSummary;
+import org.mixvote.administration.voters.ListOptions;
+import org.mixvote.administration.voters.VoterList;
+
+/** A directory is rebuilt from a list that earlier releases read as the roll of the test setup. */
+class RebuildTest {
+  private static final String LIST =
+      """
+      id,name,address,suffix,status,note
+      007,Zoë Müller,Dorfstrasse 1,,Active,
+      8,"=cmd|<script>""x""</script>",Way 8,,Active,
+      9,ليلى حسن,Way 9,,Deceased,
+      103,Voter 103,CONFIDENTIAL,,Active,
+      104,Voter 104,HauptstraÃŸe 4,,Active,
+      105,Voter 105,Way 5,Jr,Active,
+      106,Voter 106,Way 6, Sion,,Active,
+      107,Voter 107,#N/A,,Active,
+      107,Voter 107,Way 7,,Active,
+      108,Voter 108,Way 8,,Active,"
+      201,Enclosed Voter,Way 1,,Active,
+      202,Enclosed Voter,Way 2,,Active,"
+      203,Once Rejected,Way 3,,Active,
+      109,Voter 109,Way 9,,Active,
+      110,Voter 110,Way 10,,Active,
+      111,Voter 111,Way 11,,Active,
+      """;
+
+  @TempDir Path directory;
+  private TestSetup setup;
+  private RegistrarDirectory original;
+
+  @BeforeEach
+  void issueRoll() throws IOException {
+    setup = new TestSetup(directory);
+    original = setup.getRegistrar(0);
+  }
+
+  @Test
+  void acceptsExactlyTheVotersOfTheRollParts() throws IOException {
+    ImportSummary summary = rebuildDirectory(LIST);
+    RegistrarDirectory rebuilt =
+        new RegistrarDirectory(directory.resolve("rebuilt"), original.getKey());
+
+    assertThat(setup.signRoll(rebuilt, "0", "1"))
+        .isEqualTo(setup.getManifest().getRollReference().id());
+    assertThat(summary.rejectedCount()).isEqualTo(2);
+    assertThat(Files.readString(directory.resolve("report")))
+        .contains(
+            "is a placeholder; the voter is on the issued roll",
+            "have no voter with this id and name");
+    assertThat(
+            rebuilt.getVoters().readVoter(setup.findRollIndex("107")).voter().listEnvelopeLines())
+        .containsExactly("Voter 107", "Way 7");
+    assertThat(
+            rebuilt.getVoters().readVoter(setup.findRollIndex("104")).voter().listEnvelopeLines())
+        .containsExactly("Voter 104", "HauptstraÃŸe 4");
+  }
+
+  @Test
+  void keepsTwoVotersWhoseIdsAreNowOne() throws IOException {
+    List<String> rows =
+        TestSetup.listRows().stream()
+            .map(
+                row ->
+                    row.replace("110,Voter 110", "1234,Ann")
+                        .replace("111,Voter 111", "1'234.00,Ann"))
+            .toList();
+    // The folded form in which an earlier release tagged the second id.
+    RegistrarDirectory issued =
+        setup.importAndIssue(
+            "issued", 0, rows.stream().map(row -> row.replace("1'234.00", "123400")).toList());
+
+    assertThat(
+            RegistrarDirectory.importVoters(
+                    directory.resolve("rebuilt"),
+                    issued.getDraft(),
+                    issued.getKey(),
+                    new VoterList(
+                        Files.writeString(
+                            directory.resolve("list"),
+                            "id,name,address,language\n" + String.join("\n", rows)),
+                        ListOptions.DEFAULT),
+                    Optional.of(issued.getAssignment()),
+                    directory.resolve("report"),
+                    _ -> {})
+                .acceptedCount())
+        .isEqualTo(TestSetup.ROLL_SIZE);
+  }
+
+  @Test
+  void refusesAListThatLacksAVoter() {
+    assertThatThrownBy(() -> rebuildDirectory(LIST.replace("Voter 110", "Another Person")))
+        .hasMessageContaining("the list lacks voters of the roll parts");
+    assertThat(directory.resolve("rebuilt")).doesNotExist();
+  }
+
+  private ImportSummary rebuildDirectory(String text) throws IOException {
+    return RegistrarDirectory.importVoters(
+        directory.resolve("rebuilt"),
+        original.getDraft(),
+        original.getKey(),
+        new VoterList(Files.writeString(directory.resolve("list"), text), ListOptions.DEFAULT),
+        Optional.of(
+            RollSigning.readIssuedAssignment(
+                original.getDraft(),
+                original.getKey(),
+                List.of(directory.resolve("part-1"), directory.resolve("part-0")))),
+        directory.resolve("report"),
+        _ -> {});
+  }
+}

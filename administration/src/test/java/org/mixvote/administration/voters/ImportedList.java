@@ -1,0 +1,41 @@
+package org.mixvote.administration.voters;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+
+/** The result of importing a list. An envelope's lines are joined with slashes. */
+record ImportedList(ImportSummary summary, List<String> ids, List<String> envelopes) {
+  /** Selects the rows whose Status is Active, if the list has that column. */
+  static ImportedList importText(Path parentDirectory, String text) throws IOException {
+    Path directory = Files.createTempDirectory(parentDirectory, "import");
+    Map<String, List<String>> filters =
+        text.contains("Status") ? Map.of("Status", List.of("Active")) : Map.of();
+    ImportSummary summary =
+        new VoterList(
+                Files.writeString(directory.resolve("list"), text),
+                new ListOptions(Map.of(), filters, List.of(), UTF_8, true, Optional.empty()))
+            .importRows(
+                AssignmentKey.generate(), directory.resolve("report"), directory.resolve("store"));
+    List<Voter> voters = new ArrayList<>();
+    new VoterStore(directory.resolve("store"), summary.acceptedCount())
+        .readVoters(_ -> true, entry -> voters.add(entry.voter()));
+    return new ImportedList(
+        summary,
+        voters.stream().map(Voter::id).sorted().toList(),
+        voters.stream()
+            .map(voter -> String.join("/", voter.listEnvelopeLines()))
+            .sorted()
+            .toList());
+  }
+
+  List<String> getFindings() {
+    return summary.firstFindings();
+  }
+}

@@ -1,0 +1,182 @@
+package org.mixvote.administration.voters;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Random;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** No voter is lost or misread because of quotes, cell counts or headers. A tilde ends a line. */
+class RowStructureTest {
+  private static final String HEADER = "id,first name,last name,street,zip,city,Status,ward,phone";
+
+  @TempDir Path directory;
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1, 2, 3, 4, 5, 6, 7, 8})
+  void readsTheRowsBetweenTwoStrayQuotes(int columnIndex) throws IOException {
+    List<List<String>> rows = createRows(6);
+    for (int rowIndex : List.of(1, 4)) {
+      rows.get(rowIndex).set(6, "Removed");
+      rows.get(rowIndex).set(columnIndex, "\"");
+    }
+    ImportedList list = importRows(rows);
+
+    assertThat(list.ids()).containsExactly("0", "2", "3", "5");
+    assertThat(list.summary().rowCount()).isEqualTo(6);
+    assertThat(list.getFindings())
+        .map(finding -> finding.substring(0, 16))
+        .containsExactly("line 3: rejected", "line 6: rejected");
+  }
+
+  @Test
+  void warnsOfEnclosedRowsWithOtherIdsInAnExcludedRow() throws IOException {
+    assertThat(
+            importText(
+                    "id,name,address,Status,note~1,Ann,Way 1,Removed,\"~B-2,Bob,Way 2,Active,5'10\"")
+                .getFindings())
+        .singleElement()
+        .asString()
+        .contains("may contain other voters' rows");
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+      id,name,address,Status,note~1,Ann,Way 1,Active,~2,Bob, Jr.,Way 2,Active,         | has 6 cells, but the header has 5
+      id,name,address,phone~1,Ann,Way 1,~2,Bob, Jr.,Way 2,                             | has 5 cells, but the header has 4
+      id,name,address,phone~1,Ann,Way 1,~2,Bob,Way 2, Sion,                            | has 5 cells, but the header has 4
+      id,name,street,city,note~1,Ann,Way 1,Sion,new~2,Bob,Way 2, Rear,Bern,            | has 6 cells, but the header has 5
+      id,name,address,phone~1,Ann,Way 1,,~2,Bob, Jr.,Way 2,,                           | has 6 cells, but most rows have 5
+      id;vorname;name;strasse;plz;ort;kreis~1;Ann;Lee;Weg 1;8001;Bern;Nord~2;Roy;Weg 2;8001;Bern;Nord | has 6 cells, but the header has 7
+      id;name;strasse;ort;kreis~1;Ann;Weg 1;Bern;Nord~2;Bob;Weg 2;Ost                  | has 4 cells, but the header has 5
+      id,name,address,Status,ward~1,Ann,Way 1,Active,N~2,Bob Way 2,Active,N            | has 4 cells, but the header has 5
+      id,name,address,Status~1,Ann,Way 1,Active~ID,Name,Address,Status                 | repeats the header
+      """)
+  void rejectsARowWhoseCellsAreInOtherColumns(String text, String expectedCause)
+      throws IOException {
+    ImportedList list = importText(text);
+
+    assertThat(list.ids()).containsExactly("1");
+    assertThat(list.getFindings())
+        .singleElement()
+        .asString()
+        .startsWith("line 3: rejected")
+        .contains(expectedCause);
+  }
+
+  @Test
+  void neverMisreadsOrExcludesARowWithOneSeparatorTooManyOrTooFew() throws IOException {
+    List<List<String>> rows = createRows(1500);
+    List<String> cleanEnvelopes = importRows(rows).envelopes();
+    Random random = new Random(1);
+    for (int rowIndex = 0; rowIndex < rows.size(); rowIndex += 10) {
+      int columnIndex = 1 + random.nextInt(6);
+      if (random.nextBoolean()) {
+        rows.get(rowIndex)
+            .add(columnIndex, List.of("Jr.", "Apt 4", "", "12").get(random.nextInt(4)));
+      } else {
+        rows.get(rowIndex).remove(columnIndex);
+      }
+    }
+    ImportedList list = importRows(rows);
+
+    assertThat(list.summary().rejectedCount()).isEqualTo(150);
+    assertThat(list.envelopes()).hasSize(1350).isSubsetOf(cleanEnvelopes);
+  }
+
+  @Test
+  void acceptsRowsThatOmitOrAddEmptyCells() throws IOException {
+    List<List<String>> rows = createRows(1500);
+    List<String> cleanEnvelopes = importRows(rows).envelopes();
+    for (int rowIndex = 0; rowIndex < rows.size(); rowIndex++) {
+      List<String> cells = rows.get(rowIndex);
+      while (rowIndex % 3 == 0 && cells.getLast().isEmpty()) {
+        cells.removeLast();
+      }
+      if (rowIndex % 3 == 1) {
+        cells.add("");
+      }
+    }
+
+    assertThat(importRows(rows).envelopes()).isEqualTo(cleanEnvelopes);
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "id,name,\"Postal~address\"~1,Ann,Way 1~2,Bob,Way 2",
+        "\"Title~of the list\"~\"Voter~ID\";\"Full~name\";address;\"Phone~(home; work)\"~1;Ann;Way 1;~2;Bob;Way 2;",
+        "id,name,address,\"phone~1,Ann,Way 1,~2,Bob,Way 2,5\"",
+        "id,name,address~1,Ann,Way 1,~2,Bob,Way 2,",
+        "id,name,address,,~1,Ann,Way 1~2,Bob,Way 2,,",
+        "id,name,address,phone~1,Ann,Way 1~2,Bob,Way 2,555 0100",
+        "id,name,address~1,Ann,\"Flat 2~12, rue Haute, Lyon\"~2,Bob,Way 2"
+      })
+  void acceptsEveryRowOfAnOrdinaryList(String text) throws IOException {
+    ImportedList list = importText(text);
+
+    assertThat(list.ids()).containsExactly("1", "2");
+    assertThat(list.summary().rowCount()).isEqualTo(2);
+  }
+
+  @Test
+  void stopsAtAnAppendedFileWithAnotherColumnOrder() {
+    assertThatThrownBy(
+            () ->
+                importText(
+                    "id,name,address,Status~1,Ann,Way 1,Active~Status,Name,Address,ID~Active,Bob,Way 2,2"))
+        .hasMessageContaining("line 3: the header repeats with another column order");
+  }
+
+  @Test
+  void warnsOfAVoterAboveTheHeader() throws IOException {
+    assertThat(
+            importText("Register of 2030,,~1,Ann,Way 1~id,name,address~x2,Bob,Way 2").getFindings())
+        .singleElement()
+        .asString()
+        .startsWith("line 2: warning")
+        .contains("above the header");
+  }
+
+  private static List<List<String>> createRows(int rowCount) {
+    List<List<String>> rows = new ArrayList<>();
+    for (int index = 0; index < rowCount; index++) {
+      String letters = Integer.toString(index, 26).replaceAll("\\d", "x");
+      rows.add(
+          new ArrayList<>(
+              List.of(
+                  Integer.toString(index),
+                  "Ann" + letters,
+                  "Lee" + letters,
+                  "Way " + index,
+                  Integer.toString(1000 + index),
+                  "Sion" + letters,
+                  "Active",
+                  index % 7 == 0 ? "North" : "",
+                  index % 11 == 0 ? "555 " + index : "")));
+    }
+    return rows;
+  }
+
+  private ImportedList importRows(List<List<String>> rows) throws IOException {
+    return importText(
+        HEADER
+            + "~"
+            + String.join("~", rows.stream().map(cells -> String.join(",", cells)).toList()));
+  }
+
+  private ImportedList importText(String text) throws IOException {
+    return ImportedList.importText(directory, text.replace('~', '\n'));
+  }
+}

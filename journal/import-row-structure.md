@@ -1,0 +1,14 @@
+# The import dropped or misread voters without a finding
+
+- **Found by** a tester (model), with `election check-voters`.
+- **Showed as** 2 accepted and 1 excluded of 6 rows, when an excluded row had a stray quote; and as envelopes such as `Bo Sample / Jr.`,
+  or an active voter counted as excluded, when a row had one separator too many or too few. Both exited 0.
+- **Cause.** The check for enclosed rows ran after `--where`, and only warned. Cell counts ignored empty cells at the end and unused
+  columns, so a shift into them passed. The same order hid a repeated header, and the search for the header skipped voters above it.
+- **Fix.** `EnclosedRows` and `RowStructure` run before the filter. Enclosed lines are read one by one, so only those with the quotes are
+  rejected. A row with an unusual cell count passes only if no shift fits the columns' values as well. A header in another order stops the import.
+- **Not chosen.** Rejecting every unusual count refuses exports that omit empty cells at the end. Rejecting every cell with line breaks and
+  separators refuses `12, rue Haute, Lyon`, so one such line inside an address cell stays a warning.
+- **Failed.** The first comparison passed 9 of 150 damaged rows, whose missing cell was the last one with a value.
+- **Cost.** A lone short row whose cells would fit either way is now rejected.
+- **Test.** `RowStructureTest`.
