@@ -32,7 +32,10 @@ record ReadCapacity(
   static final int REQUEST_COUNT_PER_CLIENT = BoardConnection.MAXIMUM_REQUEST_COUNT + 4;
 
   static ReadCapacity createPublic() {
-    return create("public", PUBLIC_THREAD_COUNT, PUBLIC_REQUEST_COUNT);
+    ReadCapacity capacity = create("public", PUBLIC_THREAD_COUNT, PUBLIC_REQUEST_COUNT);
+    capacity.downloadLimit().enableQueue();
+    capacity.segmentLimit().enableQueue();
+    return capacity;
   }
 
   /** Gives every trustee its full share, so that no set of trustees can exclude another. */

@@ -14,8 +14,12 @@ import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
 import java.time.Duration;
 import java.util.List;
+import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.Semaphore;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
 import java.util.stream.Stream;
 import java.util.zip.GZIPInputStream;
 import org.junit.jupiter.api.AfterEach;
@@ -26,6 +30,7 @@ import org.mixvote.transport.VertxFactory;
 import org.mixvote.transport.http.HttpEndpoint;
 import org.mixvote.transport.http.HttpListener;
 import org.mixvote.transport.http.ListenerLimits;
+import org.mixvote.transport.http.Response;
 import org.mixvote.transport.http.Router;
 
 @Timeout(120)
@@ -39,6 +44,7 @@ class LogRoutesTest {
 
   private final Vertx vertx = VertxFactory.createVertx(1);
   private final Semaphore startedDownloads = new Semaphore(0);
+  private final Queue<CompletableFuture<Response>> slowResponses = new ConcurrentLinkedQueue<>();
 
   @AfterEach
   void closeVertx() {
@@ -72,6 +78,28 @@ class LogRoutesTest {
           .contains("\n3\n");
     }
     auditors.forEach(HttpEndpoint::close);
+  }
+
+  /** Each connection from localhost is a network. */
+  @Test
+  void auditorGetsTheNextPermitWhileOtherNetworksHoldTheReserveToo() throws InterruptedException {
+    URI url = startListener(0);
+    List<HttpEndpoint> networks =
+        Stream.generate(() -> HttpEndpoint.open(vertx, url)).limit(128).toList();
+    for (HttpEndpoint network : networks) {
+      var _ = network.get("/slow-download", 0, TIMEOUT);
+    }
+    startedDownloads.acquire(networks.size());
+
+    try (HttpEndpoint auditor = HttpEndpoint.open(vertx, url)) {
+      CompletableFuture<Response> tile =
+          auditor.get("/tile/0/000.p/3", MAXIMUM_BYTE_COUNT, TIMEOUT);
+      assertThatThrownBy(() -> tile.get(1, TimeUnit.SECONDS)).isInstanceOf(TimeoutException.class);
+      slowResponses.remove().complete(Response.ofNoContent());
+
+      assertThat(tile.join().getBody()).hasSize(96);
+    }
+    networks.forEach(HttpEndpoint::close);
   }
 
   @Test
@@ -117,8 +145,10 @@ class LogRoutesTest {
                 "/slow-download",
                 capacity.downloadLimit(),
                 _ -> {
+                  CompletableFuture<Response> response = new CompletableFuture<>();
+                  slowResponses.add(response);
                   startedDownloads.release();
-                  return new CompletableFuture<>();
+                  return response;
                 });
     new LogRoutes(ELECTION.getManifest(), log, () -> true).addRoutes(router, capacity);
     HttpServerOptions options = new HttpServerOptions().setHost("127.0.0.1").setPort(0);

@@ -47,6 +47,7 @@ public final class HttpListener {
   private static final AtomicInteger EPHEMERAL_PORT_ID = new AtomicInteger();
 
   private static final Duration DRAIN_POLL_INTERVAL = Duration.ofMillis(10);
+  private static final long QUEUE_POLL_INTERVAL_MILLIS = 250;
 
   private final Vertx vertx;
   private final Router router;
@@ -169,7 +170,9 @@ public final class HttpListener {
   }
 
   private Future<HttpServer> startServer(SocketAddress address, ListenerLimits limits) {
-
+    router.getLimits().stream()
+        .filter(RequestLimit::hasQueue)
+        .forEach(limit -> vertx.setPeriodic(QUEUE_POLL_INTERVAL_MILLIS, _ -> limit.serveQueue()));
     vertx.setPeriodic(
         limits.transferTimeout().dividedBy(10).toMillis(),
         _ -> transferMonitor.abortExpiredTransfers());

@@ -1,9 +1,11 @@
 package org.mixvote.transport.http;
 
 import java.time.Duration;
+import java.util.HashMap;
+import java.util.Map;
 import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.LongAdder;
-import org.mixvote.transport.admission.ClientId;
 import org.mixvote.transport.admission.FairShareTable;
 
 /** Bounds the requests in flight on one or more routes, and counts refusals. Thread-safe. */
@@ -14,6 +16,9 @@ public final class RequestLimit {
   /** After this time, it loses its permit to any client. */
   private static final Duration STALLED_TRANSFER_DURATION = Duration.ofSeconds(5);
 
+  /** While others wait, a network has this long to send the next request of its turn. */
+  private static final Duration IDLE_TURN_DURATION = Duration.ofMillis(500);
+
   private final String name;
   private final int maximumCount;
   private final int maximumCountPerClient;
@@ -21,6 +26,10 @@ public final class RequestLimit {
   private final FairShareTable<ServerExchange> holders = new FairShareTable<>();
   private final FairShareTable<ServerExchange> revocableHolders = new FairShareTable<>();
   private final LongAdder refusedCount = new LongAdder();
+  private final PermitQueue queue = new PermitQueue();
+  private final Map<ServerExchange, Long> turnStartNanosByHolder = new HashMap<>();
+  private final Map<ServerExchange, Long> endNanosByIdleHolder = new HashMap<>();
+  private boolean hasQueue;
 
   /** Creates a limit that does not distinguish clients. */
   public RequestLimit(String name, int maximumCount) {
@@ -53,14 +62,52 @@ public final class RequestLimit {
     return refusedCount.sum();
   }
 
-  /** Throws an error with status 503 if there is no permit for the exchange's client. */
-  synchronized void acquirePermit(ServerExchange exchange) {
-    ClientId client = exchange.getClient();
-    int heldCount =
-        maximumCountPerClient < maximumCount ? holders.countItems(client) : holders.countItems();
-    if (heldCount >= maximumCountPerClient
-        || !(holders.tryAddItem(client, exchange, maximumCount) || tryDisplaceTransfer(exchange))) {
-      throw new HttpStatusException(503, "overloaded", refusalMessage);
+  /**
+   * Makes the requests that find no permit wait for one, and returns this limit. Networks take
+   * turns, so those that hold every permit only delay the others. For routes without a request
+   * body.
+   */
+  public synchronized RequestLimit enableQueue() {
+    hasQueue = true;
+    return this;
+  }
+
+  synchronized boolean hasQueue() {
+    return hasQueue;
+  }
+
+  /**
+   * Returns nothing if the exchange has its permit, or a future if it must wait in the queue.
+   * Throws an error with status 503 otherwise.
+   */
+  synchronized Optional<CompletableFuture<Void>> acquirePermit(ServerExchange exchange) {
+    if (hasQueue && tryContinueTurn(exchange)) {
+      return Optional.empty();
+    }
+    if (!isBelowClientLimit(exchange)) {
+      throw createRefusal();
+    }
+    if (tryAddHolder(exchange, /* mayDisplace= */ queue.isEmpty())) {
+      return Optional.empty();
+    }
+    CompletableFuture<Void> permit = new CompletableFuture<>();
+    if (!hasQueue || !queue.tryAddWaiter(exchange, permit)) {
+      throw createRefusal();
+    }
+    return Optional.of(permit);
+  }
+
+  /**
+   * Gives waiting requests the permits that are free or revocable, and refuses the overdue ones.
+   */
+  synchronized void serveQueue() {
+    if (hasQueue) {
+      long nowNanos = System.nanoTime();
+      Map.copyOf(endNanosByIdleHolder).entrySet().stream()
+          .filter(idle -> nowNanos - idle.getValue() > IDLE_TURN_DURATION.toNanos())
+          .forEach(idle -> removeHolder(idle.getKey()));
+      queue.offerPermits(waiter -> tryAddHolder(waiter, /* mayDisplace= */ true));
+      queue.failExpiredWaiters(createRefusal());
     }
   }
 
@@ -69,13 +116,67 @@ public final class RequestLimit {
     revocableHolders.addItem(exchange.getClient(), exchange);
   }
 
+  /** A network keeps a permit for its next requests as long as one stalled transfer could. */
   synchronized void releasePermit(ServerExchange exchange) {
-    holders.removeItem(exchange);
-    revocableHolders.removeItem(exchange);
+    Long turnStartNanos = turnStartNanosByHolder.get(exchange);
+    if (turnStartNanos != null
+        && !queue.isEmpty()
+        && System.nanoTime() - turnStartNanos < STALLED_TRANSFER_DURATION.toNanos()) {
+      revocableHolders.removeItem(exchange);
+      endNanosByIdleHolder.put(exchange, System.nanoTime());
+      queue.offerPermit(exchange.getClient(), this::tryContinueTurn);
+    } else {
+      removeHolder(exchange);
+    }
+    serveQueue();
   }
 
   void countRefusal() {
     refusedCount.increment();
+  }
+
+  private HttpStatusException createRefusal() {
+    return new HttpStatusException(503, "overloaded", refusalMessage);
+  }
+
+  private boolean isBelowClientLimit(ServerExchange exchange) {
+    int heldCount =
+        maximumCountPerClient < maximumCount
+            ? holders.countItems(exchange.getClient())
+            : holders.countItems();
+    return heldCount < maximumCountPerClient;
+  }
+
+  private boolean tryAddHolder(ServerExchange exchange, boolean mayDisplace) {
+    boolean isAdded =
+        isBelowClientLimit(exchange)
+            && (holders.tryAddItem(exchange.getClient(), exchange, maximumCount)
+                || (mayDisplace && tryDisplaceTransfer(exchange)));
+    if (isAdded && hasQueue) {
+      turnStartNanosByHolder.put(exchange, System.nanoTime());
+    }
+    return isAdded;
+  }
+
+  /** Takes over the permit of an ended exchange of the same network. */
+  private boolean tryContinueTurn(ServerExchange exchange) {
+    String network = PermitQueue.getNetwork(exchange.getClient());
+    for (ServerExchange idle : endNanosByIdleHolder.keySet()) {
+      if (PermitQueue.getNetwork(idle.getClient()).equals(network)) {
+        turnStartNanosByHolder.put(exchange, turnStartNanosByHolder.remove(idle));
+        removeHolder(idle);
+        holders.addItem(exchange.getClient(), exchange);
+        return true;
+      }
+    }
+    return false;
+  }
+
+  private void removeHolder(ServerExchange exchange) {
+    endNanosByIdleHolder.remove(exchange);
+    holders.removeItem(exchange);
+    revocableHolders.removeItem(exchange);
+    turnStartNanosByHolder.remove(exchange);
   }
 
   private boolean tryDisplaceTransfer(ServerExchange exchange) {
@@ -89,7 +190,7 @@ public final class RequestLimit {
                         .findOldestItem()
                         .filter(holder -> holder.hasTransferredFor(STALLED_TRANSFER_DURATION)));
     if (displaced.isPresent()) {
-      releasePermit(displaced.get());
+      removeHolder(displaced.get());
       displaced.get().revokeTransfer();
       holders.addItem(exchange.getClient(), exchange);
     }

@@ -11,6 +11,8 @@ import io.vertx.core.http.HttpServerResponse;
 import io.vertx.core.http.HttpVersion;
 import java.time.Duration;
 import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.TimeoutException;
 import org.jspecify.annotations.Nullable;
@@ -75,7 +77,7 @@ final class ServerExchange {
       long declaredByteCount = getDeclaredByteCount();
       requireBodyWithinLimit(route, declaredByteCount);
       if (route.maximumBodyByteCount() > SMALL_BODY_BYTE_COUNT) {
-        acquirePermit(route.limit());
+        var _ = acquirePermit(route.limit());
       }
       body = Buffer.buffer((int) declaredByteCount);
     } catch (HttpStatusException exception) {
@@ -174,10 +176,18 @@ final class ServerExchange {
     byte[] bodyBytes = body.getBytes();
     stopReading();
     try {
-      acquirePermit(route.limit());
-      Future.fromCompletionStage(
-              route.handler().handle(new Request(request, client, pathParameters, bodyBytes)),
-              context)
+      Request handlerRequest = new Request(request, client, pathParameters, bodyBytes);
+      CompletableFuture<Response> response =
+          acquirePermit(route.limit())
+              .map(
+                  permit ->
+                      permit
+                          // The limit completes it while it iterates over its queue.
+                          .whenCompleteAsync(
+                              (_, _) -> {}, task -> context.runOnContext(_ -> task.run()))
+                          .thenCompose(_ -> route.handler().handle(handlerRequest)))
+              .orElseGet(() -> route.handler().handle(handlerRequest));
+      Future.fromCompletionStage(response, context)
           .onComplete(this::sendResponse, failure -> sendFailure(route, failure));
     } catch (RuntimeException exception) {
       sendFailure(route, exception);
@@ -223,11 +233,14 @@ final class ServerExchange {
     transferMonitor.removeTransfer(this);
   }
 
-  private void acquirePermit(RequestLimit limit) {
-    if (permitSource == null) {
-      limit.acquirePermit(this);
-      permitSource = limit;
+  /** Returns a future if the exchange must wait for its permit. */
+  private Optional<CompletableFuture<Void>> acquirePermit(RequestLimit limit) {
+    if (permitSource != null) {
+      return Optional.empty();
     }
+    Optional<CompletableFuture<Void>> permit = limit.acquirePermit(this);
+    permitSource = limit;
+    return permit;
   }
 
   /** A running handler keeps its permit after a disconnect, because its work continues. */

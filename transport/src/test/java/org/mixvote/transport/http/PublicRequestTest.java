@@ -67,6 +67,20 @@ class PublicRequestTest {
   }
 
   @Test
+  void queuedRequestDisplacesAStalledReaderWithoutARetry() throws Exception {
+    Response download = Response.ofBytes(new byte[8 << 20]);
+    RequestLimit limit = new RequestLimit("download", 2, 1).enableQueue();
+    server.router.addGet("/blob", limit, _ -> CompletableFuture.completedFuture(download));
+    server.startListener(new HttpServerOptions());
+    for (int network = 1; network <= 4; network++) {
+      requestHead(server.connectSocket("127.1." + network + ".1"), "GET /blob");
+    }
+
+    assertThat(requestHead(server.connectSocket("127.0.1.1"), "GET /blob"))
+        .startsWith("HTTP/1.1 200");
+  }
+
+  @Test
   void librariesNeverSeeTheClientAddress() throws Exception {
     // Netty's log messages name the same address that it passes to the TLS engine.
     server.router.addGet(

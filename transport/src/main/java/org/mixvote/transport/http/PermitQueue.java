@@ -1,0 +1,75 @@
+package org.mixvote.transport.http;
+
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.SequencedMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Predicate;
+import org.mixvote.transport.admission.ClientId;
+
+/** The requests that wait for a permit of one {@link RequestLimit}, by network. Not thread-safe. */
+final class PermitQueue {
+  private static final int MAXIMUM_NETWORK_COUNT = 512;
+  private static final int MAXIMUM_COUNT_PER_NETWORK = 16;
+
+  /** Leaves the handler and the transfer half of a client's request timeout. */
+  private static final Duration TIMEOUT = Duration.ofSeconds(15);
+
+  private record Waiter(ServerExchange exchange, CompletableFuture<Void> permit, long startNanos) {}
+
+  private final SequencedMap<String, Deque<Waiter>> waitersByNetwork = new LinkedHashMap<>();
+
+  boolean isEmpty() {
+    return waitersByNetwork.isEmpty();
+  }
+
+  boolean tryAddWaiter(ServerExchange exchange, CompletableFuture<Void> permit) {
+    String network = getNetwork(exchange.getClient());
+    if (waitersByNetwork.size() >= MAXIMUM_NETWORK_COUNT
+        && !waitersByNetwork.containsKey(network)) {
+      return false;
+    }
+    Deque<Waiter> waiters = waitersByNetwork.computeIfAbsent(network, _ -> new ArrayDeque<>());
+    return waiters.size() < MAXIMUM_COUNT_PER_NETWORK
+        && waiters.add(new Waiter(exchange, permit, System.nanoTime()));
+  }
+
+  /** Offers a permit to the first waiter in the network of {@code client}. */
+  void offerPermit(ClientId client, Predicate<ServerExchange> admission) {
+    offerPermit(getNetwork(client), admission);
+  }
+
+  /** Offers a permit to each network in order. One that takes it moves to the end. */
+  void offerPermits(Predicate<ServerExchange> admission) {
+    List.copyOf(waitersByNetwork.keySet()).forEach(network -> offerPermit(network, admission));
+  }
+
+  void failExpiredWaiters(Throwable failure) {
+    long nowNanos = System.nanoTime();
+    for (Deque<Waiter> waiters : waitersByNetwork.values()) {
+      while (!waiters.isEmpty() && nowNanos - waiters.getFirst().startNanos() > TIMEOUT.toNanos()) {
+        waiters.removeFirst().permit().completeExceptionally(failure);
+      }
+    }
+    waitersByNetwork.values().removeIf(Deque::isEmpty);
+  }
+
+  private void offerPermit(String network, Predicate<ServerExchange> admission) {
+    Deque<Waiter> waiters = waitersByNetwork.get(network);
+    if (waiters != null && admission.test(waiters.getFirst().exchange())) {
+      Waiter admitted = waiters.removeFirst();
+      waitersByNetwork.remove(network);
+      if (!waiters.isEmpty()) {
+        waitersByNetwork.put(network, waiters);
+      }
+      admitted.permit().complete(null);
+    }
+  }
+
+  static String getNetwork(ClientId client) {
+    return client.groups().getFirst();
+  }
+}
