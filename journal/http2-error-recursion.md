@@ -16,3 +16,6 @@ reading: a stream is gone by then, so Netty would reset it a second time.
 **Cost.** A dependency on Netty's `Http2LifecycleManager`.
 
 **Test.** `ConnectionLossTest.goAwayAndResetFailUnsentBodiesWithoutAStackOverflow`. Without the guard, a request was still pending after a minute.
+
+**The scenario.** With the fix, `sustained-overload` passed once on 8 cores with a 3 GiB harness, and logged no overflow. Without it, only a copy with half the
+voters ran, and that did not overflow. So it is an inference, from the handlers that the record names, that the recorded overflow was this one, and its link to the exhausted heap is unproven.
