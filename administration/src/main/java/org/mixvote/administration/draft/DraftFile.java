@@ -38,7 +38,7 @@ public record DraftFile(
   }
 
   public void write(Path file) throws IOException {
-    DurableFiles.writeFile(file, Json.encodePretty(this));
+    DurableFiles.createFile(file, Json.encodePretty(this));
   }
 
   public Hash computeHash() {

@@ -38,7 +38,7 @@ public final class ProposalFiles {
   private ProposalFiles() {}
 
   public static void writeProposal(Path file, Proposal<?> proposal) throws IOException {
-    DurableFiles.writeFile(file, Json.encodePretty(proposal));
+    DurableFiles.createFile(file, Json.encodePretty(proposal));
   }
 
   public static <P extends Proposal<?>> P readProposal(Path file, Class<P> type, Manifest manifest)

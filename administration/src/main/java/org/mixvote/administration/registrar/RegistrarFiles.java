@@ -38,7 +38,7 @@ record RegistrarFiles(String kind, int maximumByteCountPerVoter) {
             .writeHash(draft.computeHash())
             .writeUint16(draft.election().requireRegistrarIndex(key));
     key.getSigningKey().sign(buildSignedMessage(draft, content)).encode(header);
-    DurableFiles.writeFile(
+    DurableFiles.createFile(
         file,
         output -> {
           output.write(header.toBytes());

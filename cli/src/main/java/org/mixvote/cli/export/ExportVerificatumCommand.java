@@ -18,6 +18,7 @@ import org.mixvote.cli.UsageException;
 import org.mixvote.client.audit.Audit;
 import org.mixvote.client.board.BoardSource;
 import org.mixvote.common.Directories;
+import org.mixvote.common.DurableFiles;
 import org.mixvote.common.VerificationException;
 import org.mixvote.crypto.shuffle.VerificatumWriter;
 import org.mixvote.crypto.verificatum.ProtocolParameters;
@@ -75,6 +76,9 @@ final class ExportVerificatumCommand implements Callable<Integer> {
           String.format(Locale.ROOT, "%03d-%s-%d", position, author.role(), author.index());
       Path directory = outputDirectory.resolve(name);
       output.printProgress("Writing " + directory);
+      DurableFiles.createDirectories(outputDirectory);
+      // Fails if another run has written here since the start of the audit.
+      DurableFiles.createDirectory(directory);
       VerificatumWriter.writeDirectory(
           directory,
           ProtocolParameters.fromElectionId(pinned.getElectionId()),

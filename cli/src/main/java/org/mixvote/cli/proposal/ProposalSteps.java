@@ -134,7 +134,7 @@ final class ProposalSteps {
     public Integer call() throws IOException {
       OutputFiles.prepareNewFiles(signatureFile);
       Manifest manifest = manifestOptions.readManifest();
-      DurableFiles.writeFile(signatureFile, signProposal(readProposal(manifest), manifest));
+      DurableFiles.createFile(signatureFile, signProposal(readProposal(manifest), manifest));
       output.printResult(
           Map.of("signature_file", signatureFile.toString()),
           "Signed. Send %s to whoever made the proposal.".formatted(signatureFile));
@@ -205,7 +205,7 @@ final class ProposalSteps {
       ElectionEntry entry = ProposalFiles.assembleEntry(proposal, manifest, signatureFiles);
       try (ProposalClient client = openClient(manifest, board)) {
         Receipt receipt = client.submitEntry(entry);
-        DurableFiles.writeFile(receiptFile, receipt.toText(manifest.getLogIdentity()));
+        DurableFiles.createFile(receiptFile, receipt.toText(manifest.getLogIdentity()));
         output.printResult(
             Map.of("log_index", receipt.getIndex()),
             "The change is in effect, as log entry %s. Send %s to every %s."
