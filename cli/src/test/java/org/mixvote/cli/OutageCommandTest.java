@@ -106,6 +106,9 @@ class OutageCommandTest {
     runBoardCommand("confirm-close propose --output ./close").assertFailure(1, "not suspended");
     String extension = "extend-embargo propose --output ./extension --embargo-time ";
     runBoardCommand(extension + "2030-07-03T08:00Z").assertFailure(1, "within 21 days");
+    // The postponement has moved the embargo from 19:00 to 22:00 UTC.
+    runBoardCommand(extension.replace("./extension", "./longest") + "2030-06-23T21:00Z")
+        .assertSuccess();
     runBoardCommand(extension + "2030-06-03T08:00Z").assertSuccess();
     runBoardCommand(signProposal("extend-embargo", "extension")).assertSuccess();
     stopNodes();

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.catchThrowable;
 
 import java.nio.charset.Charset;
 import java.time.Clock;
+import java.time.ZoneId;
 import java.util.Collection;
 import java.util.List;
 import java.util.stream.Collectors;
@@ -64,6 +65,9 @@ class RepeatedOptionTest {
     }
     if (type == Charset.class) {
       return "UTF-8";
+    }
+    if (type == ZoneId.class) {
+      return "UTC";
     }
     return type == Hash.class ? "1".repeat(64) : "1";
   }

@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
@@ -13,17 +14,22 @@ import java.util.TreeMap;
 import java.util.function.Function;
 import java.util.function.IntConsumer;
 import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
 import org.mixvote.administration.output.Language;
 import org.mixvote.administration.output.PrivateFiles;
 import org.mixvote.administration.proposal.ReissueProposal;
 import org.mixvote.administration.registrar.RegistrarDirectory;
+import org.mixvote.administration.registrar.ReissueHistory;
 import org.mixvote.administration.voters.BatchPipeline;
 import org.mixvote.administration.voters.NumberedVoter;
 import org.mixvote.administration.voters.ValueCounts;
 import org.mixvote.administration.voters.Voter;
 import org.mixvote.common.DurableFiles;
+import org.mixvote.common.VerificationException;
 import org.mixvote.crypto.credential.VoterCode;
 import org.mixvote.crypto.records.IndexRange;
+import org.mixvote.election.entry.ElectionEntry;
+import org.mixvote.election.entry.ReissueEntry;
 import org.mixvote.math.Parallelism;
 import org.mixvote.tlog.checkpoint.Receipt;
 
@@ -76,17 +82,18 @@ public final class LetterWriter {
     return format.getDefaultBatchSize();
   }
 
-  /** Writes the first letters of {@code range} to a new directory. */
+  /** Writes the latest letter of each voter in {@code range} to a new directory. */
   public Summary writeBatches(
       IndexRange range, int batchSize, Path outputDirectory, IntConsumer progressListener)
       throws IOException {
+    Map<Integer, ReissueHistory.Replacement> replacements = readReplacements();
     PrivateFiles.createDirectory(outputDirectory);
     Map<String, Integer> firstVoterByScript = new TreeMap<>();
     ValueCounts fallbacks = new ValueCounts(Voter.MAXIMUM_COUNTED_LANGUAGE_COUNT);
     try (BatchPipeline<NumberedVoter> pipeline =
         new BatchPipeline<>(
             batch -> {
-              writeBatch(batch, outputDirectory);
+              writeBatch(batch, replacements, outputDirectory);
               progressListener.accept(batch.getLast().rollIndex() + 1 - range.from());
             })) {
       source
@@ -123,28 +130,75 @@ public final class LetterWriter {
   public NumberedVoter writeReissuedLetter(Receipt receipt, Optional<String> newAddress, Path file)
       throws IOException {
     ReissueProposal reissue = ReissueProposal.fromReceipt(mailing.manifest(), receipt);
-    Voter voter = source.getVoters().readVoter(reissue.voterNumber()).voter();
+    int rollIndex = reissue.voterNumber();
+    Voter voter = source.getVoters().readVoter(rollIndex).voter();
+    ReissueHistory.Replacement latest = source.getReissueHistory().readHistory(rollIndex).latest();
+    if (latest != null) {
+      if (latest.logIndex() > receipt.getIndex()) {
+        throw new VerificationException(
+            "reissue.superseded",
+            "the reissue in log entry %s has revoked the codes of log entry %s; use its receipt"
+                .formatted(latest.logIndex(), receipt.getIndex()));
+      }
+      voter = applyAddress(voter, latest);
+    }
     NumberedVoter recipient =
-        new NumberedVoter(reissue.voterNumber(), newAddress.map(voter::withAddress).orElse(voter));
-    writeFile(
-        file,
-        List.of(recipient),
-        _ ->
-            createLetter(
-                recipient, reissue.deriveNewCode(source), OptionalLong.of(receipt.getIndex())));
+        new NumberedVoter(rollIndex, newAddress.map(voter::withAddress).orElse(voter));
+    ReissueHistory.Replacement replacement =
+        new ReissueHistory.Replacement(
+            receipt.getIndex(),
+            reissue.replacedKey(),
+            ((ReissueEntry) ElectionEntry.fromEntry(receipt.getEntry())).computeNewKey(),
+            newAddress.isPresent()
+                ? recipient.voter().addressLines()
+                : latest == null ? List.of() : latest.addressLines());
+    source.getReissueHistory().recordLetter(rollIndex, replacement);
+    writeFile(file, List.of(recipient), entry -> createLatestLetter(entry, replacement));
     return recipient;
   }
 
-  private void writeBatch(List<NumberedVoter> batch, Path outputDirectory) throws IOException {
+  private Map<Integer, ReissueHistory.Replacement> readReplacements() throws IOException {
+    Map<Integer, ReissueHistory.Replacement> replacements = new HashMap<>();
+    for (int rollIndex : source.getReissueHistory().listRollIndexes()) {
+      ReissueHistory.Replacement latest =
+          source.getReissueHistory().readHistory(rollIndex).latest();
+      if (latest != null) {
+        replacements.put(rollIndex, latest);
+      }
+    }
+    return replacements;
+  }
+
+  private static Voter applyAddress(Voter voter, ReissueHistory.Replacement replacement) {
+    return replacement.addressLines().isEmpty()
+        ? voter
+        : new Voter(voter.id(), voter.name(), replacement.addressLines(), voter.language());
+  }
+
+  private Letter createLatestLetter(
+      NumberedVoter entry, ReissueHistory.@Nullable Replacement replacement) {
+    if (replacement == null) {
+      return createLetter(
+          entry, source.getRegistrar().deriveCode(entry.rollIndex()), OptionalLong.empty());
+    }
+    return createLetter(
+        new NumberedVoter(entry.rollIndex(), applyAddress(entry.voter(), replacement)),
+        source.getRegistrar().deriveReissuedCode(entry.rollIndex(), replacement.replacedKey()),
+        OptionalLong.of(replacement.logIndex()));
+  }
+
+  private void writeBatch(
+      List<NumberedVoter> batch,
+      Map<Integer, ReissueHistory.Replacement> replacements,
+      Path outputDirectory)
+      throws IOException {
     String voterRange =
         String.format(
             Locale.ROOT, "%08d-%08d", batch.getFirst().rollIndex(), batch.getLast().rollIndex());
     writeFile(
         outputDirectory.resolve(format.formatFileName(voterRange)),
         batch,
-        voter ->
-            createLetter(
-                voter, source.getRegistrar().deriveCode(voter.rollIndex()), OptionalLong.empty()));
+        voter -> createLatestLetter(voter, replacements.get(voter.rollIndex())));
   }
 
   private static void recordScripts(NumberedVoter entry, Map<String, Integer> firstVoterByScript) {

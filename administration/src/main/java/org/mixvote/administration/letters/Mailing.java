@@ -3,10 +3,12 @@ package org.mixvote.administration.letters;
 import java.net.URI;
 import java.time.Instant;
 import java.time.OffsetDateTime;
+import java.time.ZoneOffset;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import org.mixvote.administration.output.Language;
+import org.mixvote.administration.output.LocalOffsets;
 import org.mixvote.common.Hash;
 import org.mixvote.common.MalformedDataException;
 import org.mixvote.election.entry.ElectionEntry;
@@ -78,6 +80,17 @@ public record Mailing(
         pageUrl,
         defaultLanguage,
         newClosingTime.atOffset(closingTime.getOffset()),
+        pageHash);
+  }
+
+  /** Returns a mailing that states its closing time at {@code offset}, after a clock change. */
+  public Mailing withClosingOffset(ZoneOffset offset) {
+    return new Mailing(
+        manifest,
+        registrarIndex,
+        pageUrl,
+        defaultLanguage,
+        closingTime.withOffsetSameInstant(LocalOffsets.selectOffset(manifest, offset)),
         pageHash);
   }
 

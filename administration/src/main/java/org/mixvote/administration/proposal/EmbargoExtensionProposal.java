@@ -5,7 +5,7 @@ import java.time.Instant;
 import java.time.OffsetDateTime;
 import java.util.Collections;
 import java.util.List;
-import org.mixvote.administration.output.Language;
+import org.mixvote.administration.output.LocalOffsets;
 import org.mixvote.common.Hash;
 import org.mixvote.common.VerificationException;
 import org.mixvote.election.entry.EmbargoExtensionEntry;
@@ -29,12 +29,15 @@ public record EmbargoExtensionProposal(
   }
 
   public static EmbargoExtensionProposal create(
-      Manifest manifest, OffsetDateTime embargoTime, Instant now) {
+      Manifest manifest, CurrentSchedule current, OffsetDateTime embargoTime, Instant now) {
     long initialTimeMs = manifest.getRules().embargoTimeMs();
     if (initialTimeMs == 0) {
       throw new VerificationException("embargo.absent", "the election has no embargo");
     }
-    Instant earliestTime = Collections.max(List.of(now, Instant.ofEpochMilli(initialTimeMs)));
+    long postponementMs =
+        Math.max(0, current.closingTimeMs() - manifest.getClosingTime().toInstant().toEpochMilli());
+    Instant earliestTime =
+        Collections.max(List.of(now, Instant.ofEpochMilli(initialTimeMs + postponementMs)));
     Duration delay = Duration.between(earliestTime, embargoTime.toInstant());
     if (!delay.isPositive() || delay.compareTo(MAXIMUM_DELAY) > 0) {
       throw new VerificationException(
@@ -58,8 +61,7 @@ public record EmbargoExtensionProposal(
         .formatted(
             manifest.getTitle().getText("en"),
             electionId,
-            Language.EN.formatTime(
-                embargoTime.withOffsetSameInstant(manifest.getClosingTime().getOffset())),
+            LocalOffsets.formatProposedTime(manifest, embargoTime),
             countRequiredSigners(manifest),
             manifest.getReplicas().size());
   }

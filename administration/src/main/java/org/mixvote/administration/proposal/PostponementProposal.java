@@ -6,6 +6,7 @@ import java.time.OffsetDateTime;
 import java.util.List;
 import org.mixvote.administration.draft.ElectionPreview;
 import org.mixvote.administration.output.Language;
+import org.mixvote.administration.output.LocalOffsets;
 import org.mixvote.common.Hash;
 import org.mixvote.common.MalformedDataException;
 import org.mixvote.common.VerificationException;
@@ -87,7 +88,7 @@ public record PostponementProposal(
         .formatted(
             manifest.getTitle().getText("en"),
             electionId,
-            Language.EN.formatTime(closingTime.withOffsetSameInstant(original.getOffset())),
+            LocalOffsets.formatProposedTime(manifest, closingTime),
             ElectionPreview.formatDuration(delay.abs()),
             delay.isNegative() ? "EARLIER" : "later",
             Language.EN.formatTime(original),

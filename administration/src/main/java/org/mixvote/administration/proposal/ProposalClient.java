@@ -82,6 +82,13 @@ public final class ProposalClient implements AutoCloseable {
                 .thenComparingInt(CurrentSchedule::rescheduleCount));
   }
 
+  /** Returns the number of postponements that f + 1 URLs report, or else 0. */
+  public int fetchRescheduleCount() throws IOException {
+    List<String> warnings = new ArrayList<>();
+    Optional<CurrentSchedule> schedule = fetchSchedule(warnings::add);
+    return warnings.isEmpty() ? schedule.orElseThrow().rescheduleCount() : 0;
+  }
+
   /** Returns the verified receipt of {@code entry}. Repeating the call gives the same log index. */
   public Receipt submitEntry(ElectionEntry entry) throws IOException {
     try (BoardConnection connection = BoardConnection.connectPublic(vertx, manifest, replicaUrls)) {

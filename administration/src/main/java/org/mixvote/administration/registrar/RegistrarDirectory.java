@@ -35,6 +35,7 @@ public final class RegistrarDirectory {
   private static final String DRAFT_FILE_NAME = "draft.json";
   private static final String VOTERS_FILE_NAME = "voters.bin";
   private static final String SIGNED_ROLL_FILE_NAME = "signed-roll.json";
+  private static final String REISSUES_DIRECTORY_NAME = "reissues";
   private static final int FORMAT_VERSION = 1;
 
   private record SignedRollRecord(int formatVersion, Hash rollHash, Hash assignmentHash) {
@@ -114,6 +115,10 @@ public final class RegistrarDirectory {
 
   public VoterStore getVoters() {
     return voters;
+  }
+
+  public ReissueHistory getReissueHistory() {
+    return new ReissueHistory(directory.resolve(REISSUES_DIRECTORY_NAME));
   }
 
   public Registrar getRegistrar() {

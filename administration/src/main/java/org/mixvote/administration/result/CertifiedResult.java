@@ -4,9 +4,11 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.io.IOException;
 import java.nio.file.Path;
+import java.time.ZoneId;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import org.mixvote.administration.output.Language;
 import org.mixvote.administration.output.SpreadsheetCsv;
 import org.mixvote.audit.AuditReport;
@@ -36,6 +38,14 @@ public final class CertifiedResult {
 
   /** Writes JSON, CSV and a certificate in each language to a new directory; returns the names. */
   public List<String> writeFiles(Path outputDirectory, SpreadsheetCsv csv) throws IOException {
+    return writeFiles(outputDirectory, csv, Optional.empty());
+  }
+
+  /** The certificates state times in {@code zone}, or else at the manifest's UTC offsets. */
+  public List<String> writeFiles(Path outputDirectory, SpreadsheetCsv csv, Optional<ZoneId> zone)
+      throws IOException {
+    ZoneId openingZone = zone.orElse(election.manifest().getOpeningTime().getOffset());
+    ZoneId closingZone = zone.orElse(election.manifest().getClosingTime().getOffset());
     ResultDocument document = ResultDocument.from(election);
     Map<String, byte[]> contents = new LinkedHashMap<>();
     contents.put("result.json", Json.encodePretty(document));
@@ -45,7 +55,9 @@ public final class CertifiedResult {
     for (Language language : Language.listOffered(document.title())) {
       contents.put(
           "certificate-" + language.getTag() + ".html",
-          new ResultCertificate(document, language).formatHtml().getBytes(UTF_8));
+          new ResultCertificate(document, language, openingZone, closingZone)
+              .formatHtml()
+              .getBytes(UTF_8));
     }
     DurableFiles.createDirectory(outputDirectory);
     for (Map.Entry<String, byte[]> file : contents.entrySet()) {

@@ -4,7 +4,7 @@ import static org.mixvote.administration.output.PrintableHtml.escapeText;
 
 import java.time.Duration;
 import java.time.Instant;
-import java.time.ZoneOffset;
+import java.time.ZoneId;
 import java.util.List;
 import java.util.function.Function;
 import java.util.stream.Collectors;
@@ -13,7 +13,8 @@ import org.mixvote.administration.output.Language;
 import org.mixvote.audit.facts.ElectionFacts;
 
 /** The part of a certificate that states what a valid count does not rule out. */
-record ConductSection(ElectionFacts facts, Language language, ZoneOffset offset) {
+record ConductSection(
+    ElectionFacts facts, Language language, ZoneId openingZone, ZoneId closingZone) {
   String formatHtml() {
     return "<h2>%s</h2>\n".formatted(formatMessage("title"))
         + formatSchedule(facts.schedule())
@@ -24,14 +25,16 @@ record ConductSection(ElectionFacts facts, Language language, ZoneOffset offset)
 
   private String formatSchedule(ElectionFacts.PollingTimes times) {
     return formatParagraph(
-            "scheduled", formatTime(times.openingTimeMs()), formatTime(times.closingTimeMs()))
+            "scheduled",
+            formatOpeningTime(times.openingTimeMs()),
+            formatTime(times.closingTimeMs()))
         + formatList(
             times.changes(),
             change ->
                 formatMessage(
                     "change",
                     formatTime(change.timeMs()),
-                    formatTime(change.openingTimeMs()),
+                    formatOpeningTime(change.openingTimeMs()),
                     formatTime(change.closingTimeMs())))
         + formatList(
             times.suspensions(),
@@ -91,7 +94,11 @@ record ConductSection(ElectionFacts facts, Language language, ZoneOffset offset)
   }
 
   private String formatTime(long timeMs) {
-    return language.formatTime(Instant.ofEpochMilli(timeMs).atOffset(offset));
+    return language.formatTime(Instant.ofEpochMilli(timeMs).atZone(closingZone));
+  }
+
+  private String formatOpeningTime(long timeMs) {
+    return language.formatTime(Instant.ofEpochMilli(timeMs).atZone(openingZone));
   }
 
   private static String formatDuration(long durationMs) {

@@ -5,6 +5,7 @@ import static org.mixvote.administration.output.PrintableHtml.escapeText;
 
 import java.io.IOException;
 import java.text.NumberFormat;
+import java.time.ZoneId;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -14,7 +15,8 @@ import org.mixvote.common.Hash;
 import org.mixvote.election.manifest.LocalizedText;
 
 /** The result as a page for officials to print and sign. It states totals, not who has won. */
-record ResultCertificate(ResultDocument result, Language language) {
+record ResultCertificate(
+    ResultDocument result, Language language, ZoneId openingZone, ZoneId closingZone) {
   private static final String NO_VALUE = "–";
 
   String formatHtml() throws IOException {
@@ -33,7 +35,7 @@ record ResultCertificate(ResultDocument result, Language language) {
             : "")
         + formatFacts()
         + result.questions().stream().map(this::formatQuestion).collect(Collectors.joining())
-        + new ConductSection(result.facts(), language, result.closedTime().getOffset()).formatHtml()
+        + new ConductSection(result.facts(), language, openingZone, closingZone).formatHtml()
         + formatOtherTranslations()
         + formatVerification()
         + "<div class=\"signatures\"><p>%1$s</p><p>%2$s</p><p>%2$s</p></div></main>\n"
@@ -45,8 +47,11 @@ record ResultCertificate(ResultDocument result, Language language) {
     return "<dl class=\"facts\">\n"
         + formatFact(
             "opening",
-            result.openedTime() == null ? NO_VALUE : language.formatTime(result.openedTime()))
-        + formatFact("closing", language.formatTime(result.closedTime()))
+            result.openedTime() == null
+                ? NO_VALUE
+                : language.formatTime(result.openedTime().atZoneSameInstant(openingZone)))
+        + formatFact(
+            "closing", language.formatTime(result.closedTime().atZoneSameInstant(closingZone)))
         + formatFact("result.reschedules", formatCount(result.rescheduleCount()))
         + formatFact("result.rollSize", formatCount(result.rollSize()))
         + formatFact("result.counted", formatCount(result.countedBallotCount()))

@@ -55,7 +55,12 @@ class RebuildTest {
     RegistrarDirectory rebuilt =
         new RegistrarDirectory(directory.resolve("rebuilt"), original.getKey());
 
-    assertThat(setup.signRoll(rebuilt, "0", "1"))
+    assertThat(
+            RollSigning.signRoll(
+                rebuilt,
+                List.of(directory.resolve("part-0"), directory.resolve("part-1")),
+                directory.resolve("roll"),
+                directory.resolve("signature")))
         .isEqualTo(setup.getManifest().getRollReference().id());
     assertThat(summary.rejectedCount()).isEqualTo(2);
     assertThat(Files.readString(directory.resolve("report")))

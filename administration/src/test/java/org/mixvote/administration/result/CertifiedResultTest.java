@@ -9,12 +9,15 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Instant;
+import java.time.ZoneId;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import org.mixvote.administration.output.SpreadsheetCsv;
 import org.mixvote.client.audit.Audit;
 import org.mixvote.client.board.BoardSource;
@@ -154,6 +157,35 @@ class CertifiedResultTest {
   }
 
   /** Two voters say yes, one revotes from yes to no, and three vote blank. */
+  @Test
+  void statesAPostponedCloseInTheGivenZone() throws IOException {
+    assertThat(exportAfterClockChange(Optional.of(ZoneId.of("Europe/Zurich"))))
+        .content(UTF_8)
+        .contains("27 October 2030, 12:00 Europe/Zurich (UTC+01:00)")
+        .doesNotContain("13:00");
+  }
+
+  @Test
+  @ExpectedToFail("A manifest names no region, so the log does not determine the local time")
+  void statesAPostponedCloseInLocalTimeByDefault() throws IOException {
+    assertThat(exportAfterClockChange(Optional.empty()))
+        .content(UTF_8)
+        .contains("27 October 2030, 12:00");
+  }
+
+  private Path exportAfterClockChange(Optional<ZoneId> zone) throws IOException {
+    driver.openPolls();
+    driver.appendEntry(
+        ELECTION.signReschedule(
+            new Reschedule(
+                0,
+                TestElection.OPENING_TIME.toInstant().toEpochMilli(),
+                Instant.parse("2030-10-27T11:00:00Z").toEpochMilli())));
+    driver.closePolls();
+    auditElection().writeFiles(directory.resolve("result"), SpreadsheetCsv.COMMA, zone);
+    return directory.resolve("result/certificate-en.html");
+  }
+
   private void decryptBallots() {
     driver.openPolls();
     IntStream.range(0, 6).forEach(rollIndex -> driver.castBallot(rollIndex, rollIndex < 3 ? 1 : 0));

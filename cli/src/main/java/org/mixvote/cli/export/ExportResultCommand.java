@@ -2,9 +2,12 @@ package org.mixvote.cli.export;
 
 import java.io.IOException;
 import java.nio.file.Path;
+import java.time.ZoneId;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.Callable;
+import org.jspecify.annotations.Nullable;
 import org.mixvote.administration.output.SpreadsheetCsv;
 import org.mixvote.administration.result.CertifiedResult;
 import org.mixvote.cli.ElectionIdOption;
@@ -39,6 +42,13 @@ final class ExportResultCommand implements Callable<Integer> {
   @Option(names = "--separator", description = "For the CSV file: comma or semicolon.")
   SpreadsheetCsv separator = SpreadsheetCsv.COMMA;
 
+  @Option(
+      names = "--time-zone",
+      paramLabel = "REGION",
+      description =
+          "For the certificates' times, such as Europe/Zurich. By default they have the manifest's UTC offsets.")
+  @Nullable ZoneId zone;
+
   @Mixin OutputOptions output;
 
   @Override
@@ -50,7 +60,8 @@ final class ExportResultCommand implements Callable<Integer> {
         CertifiedResult.from(
             board.callWithSource(
                 source -> Audit.auditBoard(source, pinned.getElectionId(), progress::reportCount)));
-    List<String> fileNames = result.writeFiles(outputDirectory, separator);
+    List<String> fileNames =
+        result.writeFiles(outputDirectory, separator, Optional.ofNullable(zone));
     output.printResult(
         Map.of("files", fileNames, "tally", result.getNamedTallies()),
         "The election is verified.\n\n%s\nWrote %s to %s."

@@ -1,5 +1,7 @@
 package org.mixvote.cli.proposal;
 
+import java.io.IOException;
+import org.mixvote.administration.proposal.CurrentSchedule;
 import org.mixvote.administration.proposal.EmbargoExtensionProposal;
 import org.mixvote.administration.proposal.Proposal;
 import org.mixvote.cli.CommandClock;
@@ -32,9 +34,10 @@ public final class ExtendEmbargoCommand {
     @Mixin CommandClock time;
 
     @Override
-    Proposal<?> createProposal(Manifest manifest, VoterClient client) {
+    Proposal<?> createProposal(Manifest manifest, VoterClient client) throws IOException {
       return EmbargoExtensionProposal.create(
           manifest,
+          fetchSchedule(manifest).orElseGet(() -> CurrentSchedule.createInitial(manifest)),
           ProposalSteps.parseTime("--embargo-time", embargoTimeText),
           time.getClock().instant());
     }

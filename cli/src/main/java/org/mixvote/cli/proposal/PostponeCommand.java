@@ -7,10 +7,13 @@ import java.time.ZoneOffset;
 import java.time.temporal.ChronoUnit;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
+import org.mixvote.administration.output.LocalOffsets;
 import org.mixvote.administration.proposal.CurrentSchedule;
 import org.mixvote.administration.proposal.PostponementProposal;
 import org.mixvote.administration.proposal.Proposal;
+import org.mixvote.administration.proposal.ProposalClient;
 import org.mixvote.administration.proposal.ProposalFiles;
+import org.mixvote.administration.proposal.ReceiptNotes;
 import org.mixvote.cli.CommandClock;
 import org.mixvote.client.voting.VoterClient;
 import org.mixvote.election.entry.ElectionEntry;
@@ -95,6 +98,21 @@ public final class PostponeCommand {
   static final class Submit extends ProposalSteps.Submit<PostponementProposal> {
     Submit() {
       super(PostponementProposal.class);
+    }
+
+    @Override
+    ReceiptNotes fetchNotes(
+        PostponementProposal proposal,
+        ElectionEntry entry,
+        Manifest manifest,
+        ProposalClient client,
+        VoterClient voterClient)
+        throws IOException {
+      return new ReceiptNotes(
+          client.fetchRescheduleCount() > proposal.sequenceNumber() + 1,
+          0,
+          Optional.of(LocalOffsets.selectOffset(manifest, proposal.closingTime().getOffset()))
+              .filter(offset -> !offset.equals(manifest.getClosingTime().getOffset())));
     }
   }
 }

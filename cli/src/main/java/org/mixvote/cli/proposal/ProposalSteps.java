@@ -2,12 +2,14 @@ package org.mixvote.cli.proposal;
 
 import java.io.Console;
 import java.io.IOException;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.time.OffsetDateTime;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
+import java.util.TreeMap;
 import java.util.concurrent.Callable;
 import org.mixvote.administration.draft.ElectionTimes;
 import org.mixvote.administration.proposal.CurrentSchedule;
@@ -15,6 +17,7 @@ import org.mixvote.administration.proposal.Proposal;
 import org.mixvote.administration.proposal.ProposalClient;
 import org.mixvote.administration.proposal.ProposalFiles;
 import org.mixvote.administration.proposal.QuorumProposal;
+import org.mixvote.administration.proposal.ReceiptNotes;
 import org.mixvote.cli.BoardOptions;
 import org.mixvote.cli.ExitStatus;
 import org.mixvote.cli.ManifestOptions;
@@ -197,19 +200,39 @@ final class ProposalSteps {
     @Override
     public Integer call() throws IOException {
       OutputFiles.prepareNewFiles(receiptFile);
-      return board.runWithLocalManifest((manifest, _) -> submitProposal(manifest));
+      return board.runWithLocalManifest(this::submitProposal);
     }
 
-    private int submitProposal(Manifest manifest) throws IOException {
-      Proposal<?> proposal = readProposal(manifest);
-      ElectionEntry entry = ProposalFiles.assembleEntry(proposal, manifest, signatureFiles);
+    /** Reads the board after {@code entry} is logged, which may have been long ago. */
+    ReceiptNotes fetchNotes(
+        P proposal,
+        ElectionEntry entry,
+        Manifest manifest,
+        ProposalClient client,
+        VoterClient voterClient)
+        throws IOException {
+      return new ReceiptNotes(/* isSuperseded= */ false, 0, Optional.empty());
+    }
+
+    private int submitProposal(Manifest manifest, VoterClient voterClient) throws IOException {
+      P proposal = readProposal(manifest);
+      ElectionEntry entry =
+          ProposalFiles.assembleEntry((Proposal<?>) proposal, manifest, signatureFiles);
       try (ProposalClient client = openClient(manifest, board)) {
         Receipt receipt = client.submitEntry(entry);
-        DurableFiles.createFile(receiptFile, receipt.toText(manifest.getLogIdentity()));
+        ReceiptNotes notes = fetchNotes(proposal, entry, manifest, client, voterClient);
+        String text =
+            new String(receipt.toText(manifest.getLogIdentity()), StandardCharsets.UTF_8)
+                + notes.formatLines();
+        DurableFiles.createFile(receiptFile, text.getBytes(StandardCharsets.UTF_8));
         output.printResult(
-            Map.of("log_index", receipt.getIndex()),
-            "The change is in effect, as log entry %s. Send %s to every %s."
-                .formatted(receipt.getIndex(), receiptFile, proposal.getSignerRole()));
+            new TreeMap<>(
+                Map.of("log_index", receipt.getIndex(), "superseded", notes.isSuperseded())),
+            notes.isSuperseded()
+                ? "The change is log entry %s, but a later one has superseded it. Letters need the receipt of the latest change, not %s."
+                    .formatted(receipt.getIndex(), receiptFile)
+                : "The change is in effect, as log entry %s. Send %s to every %s."
+                    .formatted(receipt.getIndex(), receiptFile, proposal.getSignerRole()));
         return ExitStatus.SUCCESS;
       }
     }

@@ -2,13 +2,16 @@ package org.mixvote.cli.proposal;
 
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
 import org.mixvote.administration.letters.LetterWriter;
 import org.mixvote.administration.proposal.Proposal;
+import org.mixvote.administration.proposal.ProposalClient;
 import org.mixvote.administration.proposal.ProposalFiles;
+import org.mixvote.administration.proposal.ReceiptNotes;
 import org.mixvote.administration.proposal.ReissueProposal;
 import org.mixvote.administration.registrar.RegistrarDirectory;
 import org.mixvote.administration.voters.NumberedVoter;
@@ -21,6 +24,9 @@ import org.mixvote.cli.setup.LetterOptions;
 import org.mixvote.cli.setup.RegistrarDirectoryOption;
 import org.mixvote.client.voting.CredentialView;
 import org.mixvote.client.voting.VoterClient;
+import org.mixvote.common.VerificationException;
+import org.mixvote.election.entry.ElectionEntry;
+import org.mixvote.election.entry.ReissueEntry;
 import org.mixvote.election.manifest.Manifest;
 import org.mixvote.tlog.checkpoint.Receipt;
 import org.mixvote.transport.Futures;
@@ -86,6 +92,7 @@ public final class ReissueCommand {
       requireConfirmation(
           proposal.formatText(manifest)
               + signer.getVoters().readVoter(proposal.voterNumber()).formatLine());
+      signer.getReissueHistory().recordSignature(proposal.voterNumber(), proposal.replacedKey());
       return signature;
     }
   }
@@ -94,6 +101,25 @@ public final class ReissueCommand {
   static final class Submit extends ProposalSteps.Submit<ReissueProposal> {
     Submit() {
       super(ReissueProposal.class);
+    }
+
+    @Override
+    ReceiptNotes fetchNotes(
+        ReissueProposal proposal,
+        ElectionEntry entry,
+        Manifest manifest,
+        ProposalClient client,
+        VoterClient voterClient)
+        throws IOException {
+      byte[] currentKey =
+          Futures.await(voterClient.fetchCredential(proposal.voterNumber(), board.getTimeout()))
+              .credential()
+              .getPublicKeyBytes();
+      // An answer from before the entry has the replaced key.
+      boolean isSuperseded =
+          !Arrays.equals(currentKey, ((ReissueEntry) entry).computeNewKey().toBytes())
+              && !Arrays.equals(currentKey, proposal.replacedKey().toBytes());
+      return new ReceiptNotes(isSuperseded, client.fetchRescheduleCount(), Optional.empty());
     }
   }
 
@@ -131,8 +157,20 @@ public final class ReissueCommand {
       Receipt receipt = ProposalFiles.readReceipt(receiptFile, manifest);
       Optional<String> newAddress =
           Optional.ofNullable(addressLines).map(lines -> String.join("\n", lines));
-      LetterWriter writer = letters.createWriter(manifest, data.openDirectory(key));
+      ReceiptNotes notes = ReceiptNotes.read(receiptFile);
+      if (notes.isSuperseded()) {
+        throw new VerificationException(
+            "reissue.superseded",
+            "a later reissue has revoked the codes of %s; use its receipt".formatted(receiptFile));
+      }
+      if (notes.rescheduleCount() > 0 && !letters.hasPostponement()) {
+        output.printProgress(
+            "warning: the close was postponed, but without --postponement the letter states the original time");
+      }
+      RegistrarDirectory source = data.openDirectory(key);
+      LetterWriter writer = letters.createWriter(manifest, source, notes.rescheduleCount());
       NumberedVoter recipient = writer.writeReissuedLetter(receipt, newAddress, letterFile);
+      LetterOptions.warnOfLaterReissue(source, recipient.rollIndex(), output);
       if (writer.lacksLanguage(recipient.voter())) {
         output.printProgress(
             "The letter is not in the voter's language: " + recipient.voter().language());

@@ -10,10 +10,14 @@ import org.mixvote.administration.letters.Mailing;
 import org.mixvote.administration.letters.PrintFormat;
 import org.mixvote.administration.output.Language;
 import org.mixvote.administration.output.SpreadsheetCsv;
+import org.mixvote.administration.proposal.CurrentSchedule;
 import org.mixvote.administration.proposal.ProposalFiles;
+import org.mixvote.administration.proposal.ReceiptNotes;
 import org.mixvote.administration.registrar.RegistrarDirectory;
 import org.mixvote.cli.BoardOptions;
+import org.mixvote.cli.OutputOptions;
 import org.mixvote.common.Hash;
+import org.mixvote.common.VerificationException;
 import org.mixvote.election.entry.ElectionEntry;
 import org.mixvote.election.manifest.Manifest;
 import picocli.CommandLine.Option;
@@ -52,8 +56,22 @@ public final class LetterOptions {
       description = "The receipt of the latest postponement, whose closing time is then printed.")
   @Nullable Path postponementFile;
 
-  public LetterWriter createWriter(Manifest manifest, RegistrarDirectory source)
-      throws IOException {
+  public static void warnOfLaterReissue(
+      RegistrarDirectory source, int rollIndex, OutputOptions output) throws IOException {
+    if (source.getReissueHistory().readHistory(rollIndex).hasLaterSignature()) {
+      output.printProgress(
+          "warning: you signed a later reissue for voter number %s. If it was submitted, this letter's code is revoked: run 'reissue letter' with its receipt"
+              .formatted(rollIndex));
+    }
+  }
+
+  public boolean hasPostponement() {
+    return postponementFile != null;
+  }
+
+  /** {@code rescheduleCount} postponements are known to be logged. */
+  public LetterWriter createWriter(
+      Manifest manifest, RegistrarDirectory source, int rescheduleCount) throws IOException {
     Mailing mailing =
         new Mailing(
             manifest,
@@ -65,10 +83,18 @@ public final class LetterOptions {
       mailing = mailing.withPageHash(pageHash);
     }
     if (postponementFile != null) {
-      mailing =
-          mailing.withPostponement(
-              ElectionEntry.fromEntry(
-                  ProposalFiles.readReceipt(postponementFile, manifest).getEntry()));
+      ElectionEntry entry =
+          ElectionEntry.fromEntry(ProposalFiles.readReceipt(postponementFile, manifest).getEntry());
+      ReceiptNotes notes = ReceiptNotes.read(postponementFile);
+      if (notes.isSuperseded()
+          || CurrentSchedule.createAfter(entry).rescheduleCount() < rescheduleCount) {
+        throw new VerificationException(
+            "postponement.superseded",
+            "a later postponement has replaced that of %s; use its receipt"
+                .formatted(postponementFile));
+      }
+      mailing = mailing.withPostponement(entry);
+      mailing = notes.closingOffset().map(mailing::withClosingOffset).orElse(mailing);
     }
     return new LetterWriter(
         source,

@@ -6,6 +6,7 @@ import java.util.Objects;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
 import org.mixvote.administration.letters.LetterWriter;
+import org.mixvote.administration.registrar.RegistrarDirectory;
 import org.mixvote.administration.voters.ValueCounts;
 import org.mixvote.cli.ExitStatus;
 import org.mixvote.cli.ManifestOptions;
@@ -55,7 +56,8 @@ final class LettersCommand implements Callable<Integer> {
   public Integer call() throws IOException {
     Manifest manifest = manifestOptions.readManifest();
     IndexRange range = selectRange(manifest.getRollSize());
-    LetterWriter writer = letters.createWriter(manifest, data.openDirectory(key));
+    RegistrarDirectory source = data.openDirectory(key);
+    LetterWriter writer = letters.createWriter(manifest, source, /* rescheduleCount= */ 0);
     int size = Objects.requireNonNullElse(batchSize, writer.getDefaultBatchSize());
     UsageException.requireRange("--batch-size", size, 1, LetterWriter.MAXIMUM_BATCH_SIZE);
     Progress progress = new Progress(output::printProgress);
@@ -72,6 +74,11 @@ final class LettersCommand implements Callable<Integer> {
                 output.printProgress(
                     "Printing needs a font for the script %s: proofread the letter of voter number %s."
                         .formatted(script, rollIndex)));
+    for (int rollIndex : source.getReissueHistory().listRollIndexes()) {
+      if (rollIndex >= range.from() && rollIndex < range.to()) {
+        LetterOptions.warnOfLaterReissue(source, rollIndex, output);
+      }
+    }
     if (!summary.fallbackCounts().isEmpty()) {
       output.printProgress(
           "Letters in %s instead of the voter's language: %s"

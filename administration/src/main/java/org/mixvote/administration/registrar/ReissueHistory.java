@@ -1,0 +1,83 @@
+package org.mixvote.administration.registrar;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import org.mixvote.administration.output.PrivateFiles;
+import org.mixvote.common.DurableFiles;
+import org.mixvote.election.json.DocumentFiles;
+import org.mixvote.election.json.Json;
+import org.mixvote.math.Point;
+
+/** What a registrar has signed and printed for reissues, with one file for each such voter. */
+public record ReissueHistory(Path directory) {
+  private static final int FORMAT_VERSION = 1;
+
+  /** The logged reissue for which a letter was written, and the new address unless it is empty. */
+  public record Replacement(
+      long logIndex, Point replacedKey, Point newKey, List<String> addressLines) {}
+
+  /** {@code signedKeys} are the keys whose replacement this registrar has signed. */
+  public record VoterHistory(
+      int formatVersion, List<Point> signedKeys, @Nullable Replacement latest) {
+    public VoterHistory {
+      Json.requireFormatVersion(formatVersion, FORMAT_VERSION);
+    }
+
+    /** Returns whether a reissue was signed after the latest letter. It may be in effect. */
+    public boolean hasLaterSignature() {
+      return latest == null ? !signedKeys.isEmpty() : signedKeys.contains(latest.newKey());
+    }
+  }
+
+  public VoterHistory readHistory(int rollIndex) throws IOException {
+    Path file = resolveFile(rollIndex);
+    return Files.notExists(file)
+        ? new VoterHistory(FORMAT_VERSION, List.of(), null)
+        : DocumentFiles.readDocument(file, bytes -> Json.decode(bytes, VoterHistory.class));
+  }
+
+  /** Returns the voters that have a history, in order. */
+  public List<Integer> listRollIndexes() throws IOException {
+    if (Files.notExists(directory)) {
+      return List.of();
+    }
+    try (Stream<Path> files = Files.list(directory)) {
+      return files
+          .map(file -> String.valueOf(file.getFileName()))
+          .filter(name -> name.matches("\\d{1,8}\\.json"))
+          .map(name -> Integer.parseInt(name.replace(".json", "")))
+          .sorted()
+          .toList();
+    }
+  }
+
+  public void recordSignature(int rollIndex, Point replacedKey) throws IOException {
+    VoterHistory history = readHistory(rollIndex);
+    writeHistory(
+        rollIndex,
+        Stream.concat(history.signedKeys().stream(), Stream.of(replacedKey)).distinct().toList(),
+        history.latest());
+  }
+
+  public void recordLetter(int rollIndex, Replacement replacement) throws IOException {
+    writeHistory(rollIndex, readHistory(rollIndex).signedKeys(), replacement);
+  }
+
+  private void writeHistory(int rollIndex, List<Point> signedKeys, @Nullable Replacement latest)
+      throws IOException {
+    if (Files.notExists(directory)) {
+      PrivateFiles.createDirectory(directory);
+    }
+    DurableFiles.writeFile(
+        resolveFile(rollIndex),
+        Json.encodePretty(new VoterHistory(FORMAT_VERSION, signedKeys, latest)));
+  }
+
+  private Path resolveFile(int rollIndex) {
+    return directory.resolve(rollIndex + ".json");
+  }
+}
