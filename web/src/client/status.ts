@@ -26,6 +26,16 @@ const integer = schema.pipe(
 const checkName = schema.fallback(schema.pipe(schema.string(), schema.regex(/^[\w.]{1,40}$/)), "?");
 const role = schema.picklist(["mixer", "replica"]);
 const node = schema.object({ role, index: integer });
+/** An id can be any text, whereas `schema.record` drops keys such as "prototype". */
+function defineIdRecord<T>(value: schema.GenericSchema<unknown, T>) {
+  return schema.pipe(
+    schema.custom<object>((input) => typeof input === "object" && input !== null),
+    schema.transform((input) => Object.entries(input)),
+    schema.array(schema.tuple([schema.string(), value])),
+    schema.transform((entries): Record<string, T> => Object.fromEntries(entries)),
+  );
+}
+
 const statusSchema = schema.object({
   format_version: schema.literal(1),
   election_id: schema.string(),
@@ -95,10 +105,7 @@ const statusSchema = schema.object({
       outcome: schema.picklist(["certified", "too_few_ballots"]),
       counted_ballot_count: integer,
       invalid_ballot_count: integer,
-      tally: schema.record(
-        schema.string(),
-        schema.object({ choices: schema.record(schema.string(), integer), blank: integer }),
-      ),
+      tally: defineIdRecord(schema.object({ choices: defineIdRecord(integer), blank: integer })),
     }),
   ),
 });

@@ -137,6 +137,31 @@ export function registerSessionTests(testSite: SiteTest): void {
     assert.deepEqual(await page.locator(".answers strong").allInnerTexts(), ["No", "Neither"]);
   });
 
+  const variants = {
+    "pt-BR": "Uma ponte?",
+    "pt-PT": "Ponte?",
+    "zh-Hans": "建桥？",
+    "zh-Hant": "建橋？",
+  };
+  testSite(
+    "each variant of a language can be shown",
+    async (page, site) => {
+      const expectedTags = { "zh-TW": "zh-Hant", zh: "zh-Hans", "pt-pt": "pt-PT" } as const;
+      for (const [tag, expectedTag] of Object.entries(expectedTags)) {
+        await page.goto("about:blank");
+        await page.goto(`${site.getVoter(1).url}&lang=${tag}`);
+        await clickButton(page, "Continue");
+        await waitForText(page, "Question 1");
+        assert.equal(await page.locator("h1").innerText(), variants[expectedTag]);
+      }
+      await page.getByRole("combobox").selectOption("pt-BR");
+      await waitForText(page, variants["pt-BR"]);
+    },
+    new MockBoard(4, {
+      questions: [{ id: "bridge", text: variants, choices: [{ id: "yes", text: { en: "Yes" } }] }],
+    }),
+  );
+
   const text = { en: "Bridge?", it: `Un ponte?\nhttps://example.org/${"x".repeat(80)}` };
   testSite(
     "a letter selects the questions' language, and a chosen one outlasts the tab",

@@ -42,6 +42,35 @@ export function registerWatchingTests(testSite: SiteTest): void {
     },
   );
 
+  const choices = { prototype: 21, constructor: 2, ["__proto__"]: 3, full: 4 };
+  testSite(
+    "the result counts choices whose ids are properties of every object",
+    async (page, { board }) => {
+      board.alterStatus = (status) => ({
+        ...status,
+        phase: "finished",
+        result: {
+          outcome: "certified",
+          counted_ballot_count: 30,
+          invalid_ballot_count: 0,
+          tally: { constructor: { choices, blank: 0 } },
+        },
+      });
+      await page.goto(WATCH_URL);
+      await waitForText(page, "has the most votes");
+      assert.match(await readScreen(page), /“prototype” has the most votes, ahead by 17/);
+    },
+    new MockBoard(4, {
+      questions: [
+        {
+          id: "constructor",
+          text: { en: "Which plant?" },
+          choices: Object.keys(choices).map((id) => ({ id, text: { en: id } })),
+        },
+      ],
+    }),
+  );
+
   const mixers = Array.from({ length: 40 }, (_, index) => ({
     name: `${"Rechenzentrum".repeat(4)} ${index}`,
   }));

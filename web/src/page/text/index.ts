@@ -19,6 +19,27 @@ function getBaseLanguage(tag: string): string {
   return tag.split("-")[0]!;
 }
 
+/** A link or a manifest can have a tag that `Intl` refuses. */
+function parseTag(tag: string): Intl.Locale | undefined {
+  try {
+    return new Intl.Locale(tag).maximize();
+  } catch {
+    return undefined;
+  }
+}
+
+/** Returns the one of `tags` in the language of `preferredTag` that best fits its script and region. */
+function findClosestTag(tags: string[], preferredTag: string): string | undefined {
+  const variants = tags.filter((tag) => getBaseLanguage(tag) === getBaseLanguage(preferredTag));
+  const preferred = parseTag(preferredTag);
+  return (
+    variants.find((tag) => tag.toLowerCase() === preferredTag.toLowerCase()) ??
+    variants.find((tag) => parseTag(tag)?.baseName === preferred?.baseName) ??
+    variants.find((tag) => parseTag(tag)?.script === preferred?.script) ??
+    variants[0]
+  );
+}
+
 export function getLanguage(): string {
   return language;
 }
@@ -28,6 +49,7 @@ export function listLanguages(): string[] {
 }
 
 export function getLanguageName(tag: string): string {
+  if (!parseTag(tag)) return tag;
   const name = new Intl.DisplayNames(tag, { type: "language" }).of(tag) ?? tag;
   return name.replace(/^./u, (initial) => initial.toLocaleUpperCase(tag));
 }
@@ -36,8 +58,13 @@ export function getLanguageName(tag: string): string {
 export function selectLanguage(preferredTags: readonly string[], manifest?: Manifest): void {
   const manifestTags = manifest?.questions.flatMap(({ text }) => Object.keys(text)) ?? [];
   const preferred = preferredTags.map(getBaseLanguage);
-  languages = [...new Set([...Object.keys(MESSAGES), ...manifestTags.map(getBaseLanguage)])];
-  language = preferred.find((tag) => languages.includes(tag)) ?? "en";
+  const listVariants = (base: string) => {
+    const tags = [...new Set(manifestTags.filter((tag) => getBaseLanguage(tag) === base))];
+    return tags.length > 1 ? tags : [base];
+  };
+  const bases = new Set([...Object.keys(MESSAGES), ...manifestTags.map(getBaseLanguage)]);
+  languages = [...bases].flatMap(listVariants);
+  language = [...preferredTags, "en"].map((tag) => findClosestTag(languages, tag)).find(Boolean)!;
   pageLanguage = preferred.find((tag): tag is PageLanguage => Object.hasOwn(MESSAGES, tag)) ?? "en";
   locale = navigator.languages.find((tag) => getBaseLanguage(tag) === pageLanguage) ?? pageLanguage;
   document.documentElement.lang = pageLanguage;
@@ -52,7 +79,7 @@ export function getText(key: MessageKey, values: Record<string, string | number>
 /** Returns element properties that show a manifest's text, marked with its language. */
 export function localizeText(text: LocalizedText): { lang: string; dir: "auto"; children: string } {
   const tags = Object.keys(text);
-  const findTag = (base: string) => tags.find((tag) => getBaseLanguage(tag) === base);
+  const findTag = (preferredTag: string) => findClosestTag(tags, preferredTag);
   const tag = findTag(language) ?? findTag(pageLanguage) ?? findTag("en") ?? tags[0]!;
   return { lang: tag, dir: "auto", children: text[tag]! };
 }
