@@ -62,6 +62,18 @@ class PreflightCommandTest {
   }
 
   @Test
+  void reportsADiskThatCannotBeMeasured() throws IOException {
+    Files.createSymbolicLink(data.resolve("loop"), data);
+    runPreflight().assertFailure(1, "FAIL  disk", "Remedy", "PASS  ports");
+  }
+
+  @Test
+  void reportsAnInvalidAddressesFile() throws IOException {
+    Files.writeString(new OperatorFiles(directory, ELECTION).getAddressesFile(), "{");
+    runPreflight().assertFailure(1, "FAIL  files", "Remedy");
+  }
+
+  @Test
   void namesAMixerOfAnotherElection() throws IOException {
     Manifest otherManifest = new TestElection(1, 1, 11).getManifest();
     try (var _ =

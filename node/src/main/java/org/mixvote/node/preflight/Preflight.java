@@ -10,6 +10,8 @@ import java.util.List;
 import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.stream.Collectors;
+import org.mixvote.common.MalformedDataException;
+import org.mixvote.common.VerificationException;
 import org.mixvote.election.manifest.Manifest;
 import org.mixvote.election.participant.AddressBook;
 import org.mixvote.election.participant.KeyFile;
@@ -31,16 +33,28 @@ public record Preflight(boolean passed, List<Finding> findings) {
       NodeSettings settings, KeyFile key, Clock clock, Consumer<String> progress)
       throws IOException {
     Manifest manifest = settings.readManifest();
-    AddressBook addresses = settings.readAddresses(manifest);
     Role role = key.getRole();
     Optional<PublicCertificate> certificateFiles = settings.findCertificate();
     TrusteeId self = manifest.requireTrustee(key);
     List<Finding> findings = new ArrayList<>(StartUpChecks.checkStartUp(settings, manifest, self));
+    AddressBook addresses;
+    List<X509Certificate> chain;
+    try {
+      addresses = settings.readAddresses(manifest);
+      chain = certificateFiles.isPresent() ? certificateFiles.get().readChain() : List.of();
+    } catch (IOException | MalformedDataException | VerificationException failure) {
+      findings.add(
+          new Finding(
+              "listeners",
+              Verdict.FAIL,
+              Finding.describeFailure(failure),
+              "correct that file and repeat preflight, whose other checks need it"));
+      return new Preflight(false, List.copyOf(findings));
+    }
     findings.add(
         ListenerChecks.checkListeners(
             new ListenerAddresses(addresses, self), certificateFiles.isPresent()));
     if (certificateFiles.isPresent()) {
-      List<X509Certificate> chain = certificateFiles.get().readChain();
       CertificateValidator validator =
           new CertificateValidator(
               () -> addresses.getPublicUrls().get(self.index()),
@@ -90,8 +104,17 @@ public record Preflight(boolean passed, List<Finding> findings) {
       throws IOException {
     int rollSize = manifest.getRollSize();
     ResourceChecks checks = new ResourceChecks(role, rollSize, manifest.getTrustees().size());
-    List<Finding> findings =
-        new ArrayList<>(checks.checkMachine(Machine.measureResources(dataDirectory)));
+    List<Finding> findings = new ArrayList<>();
+    try {
+      findings.addAll(checks.checkMachine(Machine.measureResources(dataDirectory)));
+    } catch (IOException failure) {
+      findings.add(
+          new Finding(
+              "disk",
+              Verdict.FAIL,
+              "cannot measure %s: %s".formatted(dataDirectory, Finding.describeFailure(failure)),
+              "make the data directory readable and writable, with free space"));
+    }
     int sampleSize = Math.min(rollSize, MAXIMUM_SAMPLE_SIZE);
     long leaseMs = manifest.computeLeaseDurationMs(rollSize);
     findings.add(

@@ -1,6 +1,8 @@
 package org.mixvote.trustee.storage;
 
 import java.io.IOException;
+import java.nio.channels.ClosedChannelException;
+import java.nio.file.FileSystemException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Arrays;
@@ -46,7 +48,19 @@ final class RecordFiles {
     if (Files.notExists(file)) {
       return Optional.empty();
     }
-    byte[] bytes = Files.readAllBytes(file);
+    byte[] bytes;
+    try {
+      bytes = Files.readAllBytes(file);
+    } catch (FileSystemException | ClosedChannelException exception) {
+      // A lack of permission or descriptors, or an interrupt, is no damage.
+      throw exception;
+    } catch (IOException failure) {
+      LOGGER.warn(
+          "{} cannot be read ({}); its content is derived from the board again",
+          file,
+          failure.getMessage());
+      return Optional.empty();
+    }
     byte[] content = Arrays.copyOf(bytes, Math.max(0, bytes.length - Hash.BYTE_COUNT));
     byte[] checksum = Arrays.copyOfRange(bytes, content.length, bytes.length);
     if (!Arrays.equals(Hash.compute(content).toBytes(), checksum)) {

@@ -76,6 +76,20 @@ class TrusteeDirectoryTest {
     assertThatThrownBy(this::openDirectory).hasMessageContaining("format version 2, expected 1");
   }
 
+  @Test
+  void unreadableRecordIsRebuilt() throws IOException {
+    openDirectory().close();
+    Path file = path.resolve("generations");
+    byte[] original = Files.readAllBytes(file);
+    Files.delete(file);
+    // A directory opens, but fails every read.
+    Files.createSymbolicLink(file, path);
+
+    openDirectory().close();
+
+    assertThat(file).hasBinaryContent(original);
+  }
+
   private TrusteeDirectory openDirectory() throws IOException {
     return TrusteeDirectory.open(path, ELECTION_ID, TRUSTEE);
   }
