@@ -141,7 +141,9 @@ record ResultCertificate(
         """
         .formatted(
             formatMessage("result.verification"),
-            formatMessage("result.audit", result.shuffleCount()),
+            result.outcome() == ResultDocument.Outcome.CERTIFIED
+                ? formatMessage("result.audit", result.shuffleCount())
+                : formatMessage("result.auditWithoutTotals"),
             result.electionId(),
             findings.isEmpty()
                 ? ""

@@ -104,7 +104,8 @@ class CertifiedResultTest {
         .doesNotContain("blank_count");
     assertThat(output.resolve("certificate-en.html"))
         .content(UTF_8)
-        .contains("(1 of the required 3)", "<td>yes</td><td>–</td>");
+        .contains("(1 of the required 3)", "<td>yes</td><td>–</td>")
+        .doesNotContain("These totals", "the decryption");
   }
 
   @Test
