@@ -103,6 +103,18 @@ for (const behavior of [1900, "overloaded"] as const) {
   });
 }
 
+test("a cast during an outage retries one replica at a time, and ends soon after it", async (context) => {
+  const outageMs = 19_000;
+  let endTimeMs = Infinity;
+  const { requests, castVote } = startNetwork(context, (_, isCast) => {
+    if (isCast) endTimeMs = Math.min(endTimeMs, Date.now() + outageMs);
+    return isCast && Date.now() < endTimeMs ? "overloaded" : undefined;
+  });
+  assert.ok((await castVote()) < outageMs + 5000);
+  const retryCount = requests.filter(({ isCast }) => isCast).length - URLS.length;
+  assert.ok(retryCount <= 7, `${retryCount} retries`);
+});
+
 test("a watcher asks one replica, and f + 1 when the phase changes", async (context) => {
   const { mock, pollStatus } = startNetwork(context);
   assert.equal((await pollStatus()).replicaIndexes.length, 3);

@@ -40,6 +40,10 @@ export class QueryError extends AggregateError {
   }
 }
 
+function computeRetryDelayMs(attempt: number): number {
+  return Math.min(attempt * RETRY_DELAY_MS, MAXIMUM_RETRY_DELAY_MS) * (1 + Math.random() / 2);
+}
+
 /** One page's replicas, in one random order that only their measured latencies change. */
 export class ReplicaPool {
   private readonly shuffledUrls: string[];
@@ -82,6 +86,8 @@ export class ReplicaPool {
     const acceptedUrls = new Set<string>();
     const pendingStartTimesMs = new Map<string, number>();
     let addedCount = 0;
+    let failureCount = 0;
+    let lastRetryTimeMs = 0;
     let hedgeTimer: ReturnType<typeof setTimeout>;
     let timeoutTimer: ReturnType<typeof setTimeout>;
 
@@ -114,9 +120,17 @@ export class ReplicaPool {
         if (isOffline && errors.size > this.faultCount) failQuery("the device is offline");
       };
 
+      // Failed replicas share one schedule, or the waiting voters' requests would prolong an outage.
+      const reserveRetryDelayMs = () => {
+        const intervalMs = computeRetryDelayMs(++failureCount) / parallelism;
+        lastRetryTimeMs = Math.max(lastRetryTimeMs, Date.now()) + intervalMs;
+        return lastRetryTimeMs - Date.now();
+      };
+
       const pollNextReplica = async (): Promise<void> => {
         const url = unusedUrls.shift();
         for (let attempt = 1; url !== undefined && !signal.aborted; attempt++) {
+          let delayMs = computeRetryDelayMs(attempt);
           try {
             const result = await askReplica(url);
             if (result !== undefined) return resolve(result);
@@ -124,6 +138,7 @@ export class ReplicaPool {
           } catch (error) {
             if (signal.aborted) return;
             recordFailure(url, error);
+            delayMs = Math.max(delayMs, reserveRetryDelayMs());
             if (addedCount < this.faultCount && attempt === 1) addReplica();
           }
           if (!isRetried) {
@@ -131,9 +146,7 @@ export class ReplicaPool {
               failQuery("every replica was asked");
             return;
           }
-          await waitFor(
-            Math.min(attempt * RETRY_DELAY_MS, MAXIMUM_RETRY_DELAY_MS) * (1 + Math.random() / 2),
-          );
+          await waitFor(delayMs);
         }
       };
 
