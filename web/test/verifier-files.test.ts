@@ -102,6 +102,39 @@ test("the second verifier accepts a cosigned checkpoint from a mirror, not in an
   assert.match((await verifySample(sample)).failure!, /^checkpoint\.encoding: .* canonical note/);
 });
 
+for (const [description, growth] of Object.entries({ full: 256, wider: 1 })) {
+  test(`the second verifier reads a ${description} tile after a mirror's update`, async (context) => {
+    const sample = loadSample("good-several-tiles");
+    const { note, entries } = await readSampleLog(sample);
+    const tileIndex = entries.length >> 8;
+    const tail = [...entries.slice(tileIndex << 8), ...entries.slice(0, growth)].slice(0, 256);
+    const updatedFiles = new Map([
+      [formatTilePath(0, tileIndex, tail.length), concatBytes(...tail.map(hashLeaf))],
+      [
+        formatTilePath("entries", tileIndex, tail.length),
+        concatBytes(...tail.flatMap((entry) => [encodeUint(entry.length, 2), entry])),
+      ],
+      [
+        "checkpoint",
+        Buffer.from(note.replace(`\n${entries.length}\n`, `\n${entries.length + growth}\n`)),
+      ],
+    ]);
+    let isUpdated = false;
+    const url = await startServer(context, async (request, response) => {
+      const path = request.url!.slice(1);
+      const file = isUpdated ? updatedFiles.get(path) : undefined;
+      isUpdated ||= path === "checkpoint";
+      if (file) response.end(file);
+      else if (/^tile\/(0|entries)\/.*\.p\//.test(path)) response.writeHead(404).end();
+      else {
+        const content = await readFile(join(sample.directory, path)).catch(() => undefined);
+        response.writeHead(content ? 200 : 404).end(content);
+      }
+    });
+    assert.equal((await verifySample({ ...sample, directory: url })).failure, undefined);
+  });
+}
+
 test("formats tile paths in groups of three digits", () => {
   assert.equal(formatTilePath(0, 1_234_067, 256), "tile/0/x001/x234/067");
   assert.equal(formatTilePath("entries", 7, 12), "tile/entries/007.p/12");

@@ -1,7 +1,9 @@
 /** Reads a log from its tiles and entry bundles: docs/specification/log.md. */
+import { MAXIMUM_NOTE_BYTE_COUNT } from "../../protocol/checkpoint";
 import {
   ByteReader,
   concatBytes,
+  decodeUtf8,
   encodeUint,
   equalBytes,
   HASH_BYTE_COUNT,
@@ -26,6 +28,16 @@ export function formatTilePath(level: number | "entries", index: number, width: 
   const digits = String(index);
   const groups = digits.padStart(3 * Math.ceil(digits.length / 3), "0");
   return `tile/${level}/${groups.replace(/\d{3}(?=\d)/g, "x$&/")}${width < TILE_WIDTH ? `.p/${width}` : ""}`;
+}
+
+function computeTileWidth(level: number, index: number, logSize: number): number {
+  return Math.min(TILE_WIDTH, Math.floor(logSize / TILE_WIDTH ** level) - index * TILE_WIDTH);
+}
+
+/** The size only selects a file, so it needs no signature. */
+async function readLogSize(source: BoardSource): Promise<number> {
+  const note = await source.readFile("checkpoint", MAXIMUM_NOTE_BYTE_COUNT);
+  return Number.parseInt(decodeUtf8(note).split("\n")[1] ?? "", 10);
 }
 
 function computeSubtreeRoot(hashes: Uint8Array[]): Uint8Array {
@@ -117,11 +129,37 @@ export class TiledLog {
     return concatBytes(...entries.flatMap((entry) => [encodeUint(entry.length, 2), entry]));
   }
 
+  /**
+   * Reads a tile's file, or else the full one or that of the source's present checkpoint. An update
+   * of a mirror can delete the partial tiles of the checkpoint that was fetched.
+   */
+  private async readTileFile(level: number | "entries", index: number, width: number) {
+    const itemByteCount = level === "entries" ? 2 + MAXIMUM_ENTRY_BYTE_COUNT : HASH_BYTE_COUNT;
+    const readWidth = async (fileWidth: number) => {
+      const path = formatTilePath(level, index, fileWidth);
+      return {
+        path,
+        fileWidth,
+        bytes: await this.source.readFile(path, fileWidth * itemByteCount),
+      };
+    };
+    try {
+      return await readWidth(width);
+    } catch (failure) {
+      if (width === TILE_WIDTH) throw failure;
+      return readWidth(TILE_WIDTH)
+        .catch(async () => {
+          const logSize = await readLogSize(this.source);
+          const presentWidth = computeTileWidth(level === "entries" ? 0 : level, index, logSize);
+          return presentWidth > width ? readWidth(presentWidth) : Promise.reject(failure);
+        })
+        .catch(() => Promise.reject(failure));
+    }
+  }
+
   private async readBundle(index: number, hashes: Uint8Array[]): Promise<Uint8Array[]> {
-    const path = formatTilePath("entries", index, hashes.length);
-    const reader = new ByteReader(
-      await this.source.readFile(path, hashes.length * (2 + MAXIMUM_ENTRY_BYTE_COUNT)),
-    );
+    const { path, fileWidth, bytes } = await this.readTileFile("entries", index, hashes.length);
+    const reader = new ByteReader(bytes);
     const entries: Uint8Array[] = [];
     const failure = findFailure(() => {
       for (const hash of hashes) {
@@ -133,14 +171,14 @@ export class TiledLog {
         );
         entries.push(entry);
       }
-      reader.requireEnd();
+      if (fileWidth === hashes.length) reader.requireEnd();
     });
     requireCheck(!failure, "log.bundle", `${path}: ${failure?.detail}`);
     return entries;
   }
 
   private getTileWidth(level: number, index: number): number {
-    return Math.min(TILE_WIDTH, Math.floor(this.size / TILE_WIDTH ** level) - index * TILE_WIDTH);
+    return computeTileWidth(level, index, this.size);
   }
 
   private async readTile(level: number, index: number): Promise<Uint8Array[]> {
@@ -164,14 +202,13 @@ export class TiledLog {
   }
 
   private async readHashes(level: number, index: number, width: number): Promise<Uint8Array[]> {
-    const path = formatTilePath(level, index, width);
-    const byteCount = width * HASH_BYTE_COUNT;
-    const bytes = await this.source.readFile(path, byteCount);
+    const { path, fileWidth, bytes } = await this.readTileFile(level, index, width);
+    const byteCount = fileWidth * HASH_BYTE_COUNT;
     requireCheck(
       bytes.length === byteCount,
       "log.tile",
       `${path} has ${bytes.length} bytes, expected ${byteCount}`,
     );
-    return decodeRecords(bytes, (reader) => reader.readHash());
+    return decodeRecords(bytes, (reader) => reader.readHash()).slice(0, width);
   }
 }

@@ -16,6 +16,7 @@ import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import org.mixvote.audit.archive.ArchiveInventory;
 import org.mixvote.audit.source.BoardReader;
+import org.mixvote.audit.source.LogSelection;
 import org.mixvote.audit.source.TiledLog;
 import org.mixvote.common.Hash;
 import org.mixvote.common.MalformedDataException;
@@ -39,6 +40,7 @@ public final class BoardVerifier {
   private final SequencedMap<String, AuditCheck> checks = new LinkedHashMap<>();
   private volatile String currentCheckName = "";
   private @Nullable TiledLog longestLog;
+  private String sourceWarnings = "";
 
   private BoardVerifier(BoardReader source, Optional<Path> stateFile, AuditHost host) {
     this.source = source;
@@ -147,9 +149,12 @@ public final class BoardVerifier {
       TiledLog log = retrier.retryRead(() -> verifyNewestLog(manifest, verifier));
       ElectionSnapshot snapshot = verifier.getSnapshot();
       String progress =
-          "the phase is %s; so far, %s ballots are valid and %s"
+          "the phase is %s; so far, %s ballots are valid and %s%s"
               .formatted(
-                  snapshot.getPhase(), snapshot.turnout().ballotCount(), describeProofs(snapshot));
+                  snapshot.getPhase(),
+                  snapshot.turnout().ballotCount(),
+                  describeProofs(snapshot),
+                  sourceWarnings);
       if (snapshot.getOutcome().isPresent() || !host.awaitRetry(progress)) {
         return log;
       }
@@ -162,8 +167,11 @@ public final class BoardVerifier {
             "checkpoint",
             () -> openLongestLog(manifest),
             opened ->
-                "a quorum of replicas signed a log of %s entries with the root %s"
-                    .formatted(opened.getCheckpoint().getSize(), opened.getCheckpoint().getRoot()));
+                "a quorum of replicas signed a log of %s entries with the root %s%s"
+                    .formatted(
+                        opened.getCheckpoint().getSize(),
+                        opened.getCheckpoint().getRoot(),
+                        sourceWarnings));
     ElectionSnapshot snapshot =
         recordCheck(
             "log",
@@ -189,25 +197,30 @@ public final class BoardVerifier {
 
   /** The copies that answer now may be behind one that answered earlier. */
   private TiledLog openLongestLog(Manifest manifest) throws IOException {
-    TiledLog log = source.openLog(manifest.getLogIdentity());
+    LogSelection selection = source.selectLog(manifest.getLogIdentity());
+    sourceWarnings = selection.formatWarnings();
+    TiledLog log = selection.log();
     if (longestLog != null
         && longestLog.getCheckpoint().getSize() > log.getCheckpoint().getSize()) {
       longestLog.requirePrefix(log.getCheckpoint());
     } else {
+      if (longestLog != null) {
+        log.requirePrefix(longestLog.getCheckpoint());
+      }
       longestLog = log;
     }
     return longestLog;
   }
 
-  private static Outcome requireOutcome(ElectionSnapshot snapshot) {
+  private Outcome requireOutcome(ElectionSnapshot snapshot) {
     return snapshot
         .getOutcome()
         .orElseThrow(
             () ->
                 new VerificationException(
                     "audit.unfinished",
-                    "the election is unfinished: the log ends after %s entries, in the phase %s"
-                        .formatted(snapshot.logSize(), snapshot.getPhase())));
+                    "the election is unfinished: the log ends after %s entries, in the phase %s%s"
+                        .formatted(snapshot.logSize(), snapshot.getPhase(), sourceWarnings)));
   }
 
   private static String describeProofs(ElectionSnapshot snapshot) {

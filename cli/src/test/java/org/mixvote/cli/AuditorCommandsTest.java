@@ -1,5 +1,7 @@
 package org.mixvote.cli;
 
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
@@ -43,6 +45,17 @@ class AuditorCommandsTest {
       assertThat(fixture.runCommand(command).output())
           .contains("$.questions[0].choices[0].count is 7, but the board gives 6", "NOT verified");
     }
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"board/database/CURRENT", "pinned/node.json", "pinned/manifest.json"})
+  void dataDirectoryThatDoesNotOpenIsOneFailedSource(String path) throws IOException {
+    Path file = fixture.resolvePath("replica-1/data/" + path);
+    assertThat(file).exists();
+    Files.write(file, new byte[0]);
+
+    assertThat(fixture.runCommand("audit ./replica-1/data" + boardOptions).assertSuccess().output())
+        .contains("no checkpoint from a source: " + fixture.resolvePath("replica-1/data"));
   }
 
   @Test

@@ -2,11 +2,8 @@ package org.mixvote.audit.source;
 
 import java.io.IOException;
 import java.nio.file.Path;
-import java.util.Collections;
-import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
-import java.util.Set;
 import org.mixvote.common.Hash;
 import org.mixvote.election.manifest.Manifest;
 import org.mixvote.election.manifest.Roll;
@@ -30,14 +27,17 @@ public abstract class BoardReader implements BlobReader {
     T callCopy(BoardCopy copy) throws IOException;
   }
 
+  /** The outcome of one call for every copy. */
+  public record Responses<T>(List<T> values, List<IOException> failures) {}
+
   /** Returns the archive directory, if this source is one. */
   public abstract Optional<Path> getDirectory();
 
   /** Returns the result of {@code call} for any copy on which it succeeds. */
   protected abstract <T> T callAnyCopy(CopyCall<T> call) throws IOException;
 
-  /** Returns the results of {@code call} for the copies on which it succeeds: at least one. */
-  protected abstract <T> List<T> callAllCopies(CopyCall<T> call) throws IOException;
+  /** Waits for {@code call} on every copy, and throws unless it succeeds on at least one. */
+  protected abstract <T> Responses<T> callAllCopies(CopyCall<T> call) throws IOException;
 
   /** Returns a loader that may load some of the {@code itemCount} items before their request. */
   protected abstract <T> ItemLoader<T> addReadAhead(int itemCount, ItemLoader<T> loader);
@@ -53,22 +53,19 @@ public abstract class BoardReader implements BlobReader {
     return Roll.of(openBlob(manifest.getRollReference()).readAllBytes());
   }
 
-  /**
-   * Opens the log at the newest checkpoint that the copies offer.
-   *
-   * @throws ForkException if that log does not extend the checkpoint of another copy
-   */
+  /** Returns the log of {@link #selectLog}. */
   public final TiledLog openLog(LogIdentity identity) throws IOException {
+    return selectLog(identity).log();
+  }
+
+  /**
+   * Opens the log at the newest checkpoint whose end the copies can supply.
+   *
+   * @throws ForkException if the checkpoints of two copies conflict
+   */
+  public final LogSelection selectLog(LogIdentity identity) throws IOException {
     CheckpointVerifier verifier = new CheckpointVerifier(identity);
-    List<CertifiedCheckpoint> checkpoints = callAllCopies(copy -> readCheckpoint(copy, verifier));
-    TiledLog log =
-        TiledLog.open(
-            this,
-            Collections.max(checkpoints, Comparator.comparingLong(CertifiedCheckpoint::getSize)));
-    for (CertifiedCheckpoint checkpoint : Set.copyOf(checkpoints)) {
-      log.requirePrefix(checkpoint);
-    }
-    return log;
+    return LogSelection.select(this, callAllCopies(copy -> readCheckpoint(copy, verifier)));
   }
 
   public final BlobDescriptor readDescriptor(BlobReference reference) throws IOException {
@@ -90,9 +87,14 @@ public abstract class BoardReader implements BlobReader {
         });
   }
 
-  protected <T> T readResource(String path, int maximumByteCount, BoardCopy.Decoder<T> decoder)
-      throws IOException {
-    return callAnyCopy(copy -> copy.readResource(path, maximumByteCount, decoder));
+  /** Like {@link #callAnyCopy}, for immutable resources, which a subclass may have cached. */
+  protected <T> T callCacheOrAnyCopy(CopyCall<T> call) throws IOException {
+    return callAnyCopy(call);
+  }
+
+  protected final <T> T readResource(
+      String path, int maximumByteCount, BoardCopy.Decoder<T> decoder) throws IOException {
+    return callCacheOrAnyCopy(copy -> copy.readResource(path, maximumByteCount, decoder));
   }
 
   private static CertifiedCheckpoint readCheckpoint(BoardCopy copy, CheckpointVerifier verifier)

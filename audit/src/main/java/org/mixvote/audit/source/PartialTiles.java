@@ -28,7 +28,7 @@ final class PartialTiles {
     for (int level = 0; Tile.countTiles(level, logSize) > 0; level++) {
       Tile tile = Tile.of(level, Tile.countTiles(level, logSize) - 1, logSize);
       if (tile.width() < Tile.FULL_WIDTH) {
-        tiles.put(tile, readHashes(copy, tile));
+        tiles.put(tile, WiderTiles.loadTileOrPrefix(copy, tile, wider -> readHashes(copy, wider)));
       }
     }
     NodeReader nodes = Tile.createNodeReader(logSize, tile -> requireNonNull(tiles.get(tile)));

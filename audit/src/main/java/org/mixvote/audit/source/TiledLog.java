@@ -154,12 +154,20 @@ public final class TiledLog {
   /** Returns the entries under {@code tile}, which must have its width at this checkpoint. */
   public List<byte[]> readBundle(Tile tile) throws IOException {
     List<Hash> leafHashes = readHashes(tile);
-    return source.readResource(
+    return source.callCacheOrAnyCopy(
+        copy ->
+            WiderTiles.loadTileOrPrefix(copy, tile, wider -> readBundle(copy, wider, leafHashes)));
+  }
+
+  /** Authenticates as many entries as there are {@code leafHashes}. */
+  private static List<byte[]> readBundle(BoardCopy copy, Tile tile, List<Hash> leafHashes)
+      throws IOException {
+    return copy.readResource(
         tile.getBundlePath(),
         EntryBundle.getMaximumByteCount(tile.width()),
         bytes -> {
           List<byte[]> entries = tile.decodeBundle(bytes);
-          for (int offset = 0; offset < entries.size(); offset++) {
+          for (int offset = 0; offset < leafHashes.size(); offset++) {
             if (!MerkleHash.hashLeaf(entries.get(offset)).equals(leafHashes.get(offset))) {
               throw new IOException(
                   "the entry at log index %s does not match its certified hash"

@@ -35,11 +35,23 @@ public final class ArchiveCommand implements Callable<Integer> {
   @Override
   public Integer call() throws IOException {
     Progress progress = new Progress(output::printProgress);
+    ArchiveWriter.ProgressListener listener =
+        new ArchiveWriter.ProgressListener() {
+          @Override
+          public void reportProgress(String stage, long completedCount, long totalCount) {
+            progress.reportCount(stage, completedCount, totalCount);
+          }
+
+          @Override
+          public void reportWarning(String warning) {
+            output.printProgress("warning: " + warning);
+          }
+        };
     CertifiedCheckpoint checkpoint =
         board.callWithSource(
             source ->
                 ArchiveWriter.writeArchive(
-                    source, pinned.getElectionId(), outputDirectory, progress::reportCount));
+                    source, pinned.getElectionId(), outputDirectory, listener));
     output.printResult(
         new Result(outputDirectory.toString(), checkpoint.getSize(), checkpoint.getRoot().toHex()),
         "%s holds the board at %s entries. Every file matches its hash; 'mixvote audit' verifies the election."

@@ -2,16 +2,22 @@ package org.mixvote.cli.observer;
 
 import io.vertx.core.Vertx;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.net.URI;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.mixvote.audit.source.BoardCopy;
+import org.mixvote.audit.source.UnreadableCopy;
 import org.mixvote.cli.BoardOptions;
+import org.mixvote.cli.ErrorReporter;
 import org.mixvote.cli.UsageException;
 import org.mixvote.client.board.BoardSource;
+import org.mixvote.common.MalformedDataException;
+import org.mixvote.common.VerificationException;
 import org.mixvote.election.participant.AddressBook;
+import org.mixvote.node.directory.MissingOptionException;
 import org.mixvote.node.directory.StoredBoardCopy;
 import org.mixvote.transport.VertxFactory;
 import org.mixvote.trustee.node.ResourceStack;
@@ -82,10 +88,23 @@ public final class BoardLocations {
       resources.addResource(() -> copies.forEach(BoardCopy::close));
       for (String location : locations) {
         if (!isUrl(location)) {
-          copies.add(StoredBoardCopy.openDirectory(Path.of(location)));
+          copies.add(openDirectory(location));
         }
       }
       return action.readBoard(BoardSource.fromCopies(copies));
+    }
+  }
+
+  /** A directory that does not open fails like a URL that does not answer. */
+  private static BoardCopy openDirectory(String location) {
+    try {
+      return StoredBoardCopy.openDirectory(Path.of(location));
+    } catch (IOException
+        | UncheckedIOException
+        | MalformedDataException
+        | VerificationException
+        | MissingOptionException failure) {
+      return new UnreadableCopy(location, ErrorReporter.describeFailure(failure));
     }
   }
 

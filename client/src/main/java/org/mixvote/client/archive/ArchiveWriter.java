@@ -4,9 +4,11 @@ import static java.util.Objects.requireNonNull;
 import static org.mixvote.audit.archive.ArchiveInventory.hasContent;
 
 import java.io.IOException;
+import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Optional;
@@ -14,6 +16,7 @@ import java.util.Set;
 import java.util.stream.Stream;
 import org.mixvote.audit.archive.ArchiveInventory;
 import org.mixvote.audit.archive.PartialTileFile;
+import org.mixvote.audit.source.LogSelection;
 import org.mixvote.audit.source.TiledLog;
 import org.mixvote.client.board.BoardSource;
 import org.mixvote.common.Directories;
@@ -42,6 +45,9 @@ public final class ArchiveWriter {
   @FunctionalInterface
   public interface ProgressListener {
     void reportProgress(String stage, long completedCount, long totalCount);
+
+    /** Reports a source or a larger checkpoint that the archive does not reflect. */
+    default void reportWarning(String warning) {}
   }
 
   private final BoardSource source;
@@ -72,17 +78,31 @@ public final class ArchiveWriter {
     Manifest manifest = source.readManifest(electionId);
     ArchiveWriter writer = new ArchiveWriter(source, directory, listener);
     writer.claimDirectory(manifest);
-    return writer.writeBoard(manifest);
+    // Closing any other channel of the manifest would release the lock.
+    try (FileChannel manifestChannel =
+        FileChannel.open(directory.resolve(BoardPaths.MANIFEST), StandardOpenOption.WRITE)) {
+      if (manifestChannel.tryLock() == null) {
+        throw new IOException("another run is writing the archive directory " + directory);
+      }
+      manifestChannel.force(true);
+      return writer.writeBoard(manifest);
+    }
   }
 
-  /** The manifest marks the directory as this election's, whose files may be replaced. */
+  /**
+   * The manifest or the checkpoint marks the directory as this election's, whose files may be
+   * replaced.
+   */
   private void claimDirectory(Manifest manifest) throws IOException {
     DurableFiles.createDirectories(directory);
     Path file = directory.resolve(BoardPaths.MANIFEST);
     DurableFiles.deleteTemporaryFiles(file);
     if (hasContent(file, manifest.toBytes())) {
-      DurableFiles.deleteTemporaryFiles(directory.resolve(BoardPaths.CHECKPOINT));
-    } else if (Directories.isEmptyDirectory(directory)) {
+      return;
+    }
+    if (Directories.isEmptyDirectory(directory)) {
+      DurableFiles.createFile(file, manifest.toBytes());
+    } else if (findEarlierCheckpoint(manifest.getLogIdentity()).isPresent()) {
       DurableFiles.writeFile(file, manifest.toBytes());
     } else {
       throw new IOException(
@@ -93,7 +113,10 @@ public final class ArchiveWriter {
 
   private CertifiedCheckpoint writeBoard(Manifest manifest) throws IOException {
     LogIdentity identity = manifest.getLogIdentity();
-    TiledLog log = source.openLog(identity);
+    DurableFiles.deleteTemporaryFiles(directory.resolve(BoardPaths.CHECKPOINT));
+    LogSelection selection = source.selectLog(identity);
+    selection.warnings().forEach(listener::reportWarning);
+    TiledLog log = selection.log();
     long logSize = log.getCheckpoint().getSize();
     Optional<CertifiedCheckpoint> earlier = findEarlierCheckpoint(identity);
     if (earlier.isPresent()) {
@@ -109,7 +132,9 @@ public final class ArchiveWriter {
       }
     }
     writeBlobs();
-    DurableFiles.syncTree(directory);
+    DurableFiles.syncTree(directory.resolve("tile"));
+    DurableFiles.syncTree(directory.resolve(BoardPaths.BLOB_PREFIX));
+    DurableFiles.syncDirectory(directory);
     CertifiedCheckpoint checkpoint = writeCheckpoint(identity, log.getCheckpoint());
     for (PartialTileFile file : partialTiles) {
       if (!file.isRetainedAt(logSize)) {

@@ -9,6 +9,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.stream.Stream;
 import org.mixvote.audit.source.BoardCopy;
 import org.mixvote.audit.source.BoardReader;
 import org.mixvote.audit.source.DirectoryCopy;
@@ -32,13 +33,21 @@ public final class BoardSource extends BoardReader implements AutoCloseable {
   private static final int MAXIMUM_OVERLOAD_ATTEMPT_COUNT = 30;
   private static final int MAXIMUM_NETWORK_ATTEMPT_COUNT = 2;
 
+  @FunctionalInterface
+  private interface Attempt<T> {
+    T readCopies() throws IOException;
+  }
+
   private final ServerPool<BoardCopy> copies;
   private final List<BoardCopy> members;
   private final Optional<Path> directory;
 
   private final Optional<BoardCopy> cache;
 
-  /** How many copies may claim an overload without causing a retry. */
+  /**
+   * How many copies may claim an overload without causing a retry. It is 0 unless the copies are a
+   * node's replicas, of which all but these are intact.
+   */
   private final int faultCount;
 
   private BoardSource(
@@ -130,12 +139,17 @@ public final class BoardSource extends BoardReader implements AutoCloseable {
 
   @Override
   protected <T> T callAnyCopy(CopyCall<T> call) throws IOException {
-    return retryCall(pool -> pool.callFastest(call::callCopy));
+    return retryCall(
+        () ->
+            faultCount > 0
+                ? copies.callFastest(call::callCopy)
+                : copies.callFastestOfAll(call::callCopy));
   }
 
   @Override
-  protected <T> List<T> callAllCopies(CopyCall<T> call) throws IOException {
-    return retryCall(pool -> pool.callAll(call::callCopy));
+  protected <T> Responses<T> callAllCopies(CopyCall<T> call) throws IOException {
+    // Each copy gets the attempts that it would get as the only one.
+    return copies.callAll(copy -> retryCall(() -> call.callCopy(copy)));
   }
 
   @Override
@@ -144,22 +158,21 @@ public final class BoardSource extends BoardReader implements AutoCloseable {
   }
 
   @Override
-  protected <T> T readResource(String path, int maximumByteCount, BoardCopy.Decoder<T> decoder)
-      throws IOException {
+  protected <T> T callCacheOrAnyCopy(CopyCall<T> call) throws IOException {
     if (cache.isPresent()) {
       try {
-        return cache.get().readResource(path, maximumByteCount, decoder);
+        return call.callCopy(cache.get());
       } catch (IOException _) {
         // The cached file is missing or damaged.
       }
     }
-    return super.readResource(path, maximumByteCount, decoder);
+    return callAnyCopy(call);
   }
 
-  private <T> T retryCall(ServerPool.Call<ServerPool<BoardCopy>, T> call) throws IOException {
+  private <T> T retryCall(Attempt<T> attempt) throws IOException {
     for (int attemptCount = 1; ; attemptCount++) {
       try {
-        return call.callServer(copies);
+        return attempt.readCopies();
       } catch (InterruptedIOException exception) {
         throw exception;
       } catch (IOException exception) {
@@ -173,8 +186,9 @@ public final class BoardSource extends BoardReader implements AutoCloseable {
     }
   }
 
-  private boolean isOverloaded(IOException combinedFailure) {
-    return Arrays.stream(combinedFailure.getSuppressed())
+  /** {@code exception} is the failure of one copy, or suppresses those of several. */
+  private boolean isOverloaded(IOException exception) {
+    return Stream.concat(Stream.of(exception), Arrays.stream(exception.getSuppressed()))
             .filter(
                 failure ->
                     failure.getCause() instanceof HttpStatusException status

@@ -10,6 +10,7 @@ import java.util.Optional;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Function;
+import org.mixvote.audit.source.BoardReader.Responses;
 
 /**
  * Calls interchangeable, untrusted servers with failover and hedging. Thread-safe.
@@ -21,9 +22,6 @@ final class ServerPool<S> {
   private static final Duration MINIMUM_HEDGE_DELAY = Duration.ofMillis(500);
   private static final Duration MAXIMUM_HEDGE_DELAY = Duration.ofSeconds(5);
   private static final int HEDGE_LATENCY_FACTOR = 4;
-
-  /** How long {@link #callAll} waits for another response once it has one. */
-  private static final Duration STRAGGLER_TIMEOUT = Duration.ofSeconds(2);
 
   /**
    * A blocking call that validates its response, ends within a timeout, and may run concurrently.
@@ -57,13 +55,29 @@ final class ServerPool<S> {
 
   /** Returns the first valid response, starting with the server that should be fastest. */
   <T> T callFastest(Call<S, T> call) throws IOException {
+    return callFastest(call, getByzantineCount());
+  }
+
+  /**
+   * Like {@link #callFastest}, but fails only when every call has, since one server may be the only
+   * intact one.
+   */
+  <T> T callFastestOfAll(Call<S, T> call) throws IOException {
+    return callFastest(call, 0);
+  }
+
+  private <T> T callFastest(Call<S, T> call, int maximumAbandonedCount) throws IOException {
     List<Member<S>> order = sortMembers(ServerStatistics::estimateCost);
     long hedgeNanos =
         Math.clamp(
             HEDGE_LATENCY_FACTOR * order.getFirst().statistics().getLatencyNanos(),
             MINIMUM_HEDGE_DELAY.toNanos(),
             MAXIMUM_HEDGE_DELAY.toNanos());
-    return callInOrder(order, Duration.ofNanos(hedgeNanos), member -> measureCall(member, call));
+    return callInOrder(
+        order,
+        Duration.ofNanos(hedgeNanos),
+        maximumAbandonedCount,
+        member -> measureCall(member, call));
   }
 
   /**
@@ -80,27 +94,27 @@ final class ServerPool<S> {
     order.removeAll(skipped);
     Collections.rotate(order, -rotation.getAndIncrement());
     order.addAll(skipped);
-    return callInOrder(order, hedgeDelay, member -> call.callServer(member.server()));
+    return callInOrder(
+        order, hedgeDelay, getByzantineCount(), member -> call.callServer(member.server()));
   }
 
-  /** Returns the valid responses of all servers that answer promptly: at least one. */
-  <T> List<T> callAll(Call<S, T> call) throws IOException {
+  /** Waits for every server, and throws unless at least one response is valid. */
+  <T> Responses<T> callAll(Call<S, T> call) throws IOException {
     TaskGroup<T> tasks = new TaskGroup<>();
     members.forEach(member -> tasks.startTask(() -> call.callServer(member.server())));
     List<T> responses = new ArrayList<>();
     while (tasks.getPendingCount() > 0) {
-      int previousPendingCount = tasks.getPendingCount();
-      tasks.pollResult(STRAGGLER_TIMEOUT).ifPresent(responses::add);
-      // More than a third of the servers include an honest one.
-      if (tasks.getPendingCount() == previousPendingCount
-          && responses.size() > members.size() / 3) {
-        break;
-      }
+      tasks.pollResult(MAXIMUM_HEDGE_DELAY).ifPresent(responses::add);
     }
     if (responses.isEmpty()) {
       throw tasks.combineFailures();
     }
-    return responses;
+    return new Responses<>(responses, tasks.getFailures());
+  }
+
+  /** Once all other servers have failed, these may be Byzantine and must not delay a retry. */
+  private int getByzantineCount() {
+    return (members.size() - 1) / 3;
   }
 
   /** Evaluates {@code sortKey} once for each member, because statistics change concurrently. */
@@ -112,7 +126,11 @@ final class ServerPool<S> {
         .toList();
   }
 
-  private <T> T callInOrder(List<Member<S>> order, Duration hedgeDelay, Call<Member<S>, T> call)
+  private <T> T callInOrder(
+      List<Member<S>> order,
+      Duration hedgeDelay,
+      int maximumAbandonedCount,
+      Call<Member<S>, T> call)
       throws IOException {
     long startNanos = System.nanoTime();
     TaskGroup<Success<T>> tasks = new TaskGroup<>();
@@ -138,9 +156,8 @@ final class ServerPool<S> {
         order.get(orderIndex).statistics().clearSuspicion(startNanos);
         return success.get().value();
       }
-      // Once all but a third have failed, the rest may be Byzantine and must not delay a retry.
       boolean hasTimedOut = tasks.getPendingCount() == pendingCount;
-      if (hasTimedOut && startedCount == order.size() && pendingCount <= (order.size() - 1) / 3) {
+      if (hasTimedOut && startedCount == order.size() && pendingCount <= maximumAbandonedCount) {
         break;
       }
     }

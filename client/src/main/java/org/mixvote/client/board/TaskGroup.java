@@ -49,6 +49,10 @@ final class TaskGroup<T> {
     return Optional.empty();
   }
 
+  List<IOException> getFailures() {
+    return List.copyOf(failures);
+  }
+
   /** Returns one exception with the messages of all recorded failures, which it suppresses. */
   IOException combineFailures() {
     IOException combined =

@@ -2,6 +2,7 @@ package org.mixvote.client.receipt;
 
 import java.io.IOException;
 import java.util.Optional;
+import org.mixvote.audit.source.LogSelection;
 import org.mixvote.audit.source.TiledLog;
 import org.mixvote.client.board.BoardSource;
 import org.mixvote.client.statement.CredentialStatement;
@@ -35,14 +36,17 @@ public final class FinishedLog implements BallotLookup {
   /** Reads the log from {@code source}, and throws if it ends before the outcome. */
   public static FinishedLog read(BoardSource source, Hash electionId) throws IOException {
     Manifest manifest = source.readManifest(electionId);
-    TiledLog log = source.openLog(manifest.getLogIdentity());
+    LogSelection selection = source.selectLog(manifest.getLogIdentity());
+    TiledLog log = selection.log();
     ElectionState state = new ElectionState(manifest, source.readRoll(manifest));
     log.scanEntries(0, state::replayVerifiedEntries);
     if (state.getSnapshot().getOutcome().isEmpty()) {
       throw new IOException(
-          "this copy of the log ends after %s entries, before the outcome. Until the outcome, only %s running replicas can tell which ballot is current"
+          "this copy of the log ends after %s entries, before the outcome. Until the outcome, only %s running replicas can tell which ballot is current%s"
               .formatted(
-                  log.getCheckpoint().getSize(), manifest.getLogIdentity().getWeakQuorumSize()));
+                  log.getCheckpoint().getSize(),
+                  manifest.getLogIdentity().getWeakQuorumSize(),
+                  selection.formatWarnings()));
     }
     return new FinishedLog(manifest, log, state);
   }

@@ -1,0 +1,118 @@
+package org.mixvote.audit.source;
+
+import java.io.IOException;
+import java.io.InterruptedIOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.NavigableMap;
+import java.util.TreeMap;
+import org.mixvote.common.MalformedDataException;
+import org.mixvote.election.entry.AccusationMessage;
+import org.mixvote.election.entry.BallotEntry;
+import org.mixvote.election.entry.ElectionEntry;
+import org.mixvote.election.entry.TrusteeEntry;
+import org.mixvote.tlog.blob.Blob;
+import org.mixvote.tlog.blob.BlobReference;
+import org.mixvote.tlog.blob.StoredBlob;
+import org.mixvote.tlog.checkpoint.CertifiedCheckpoint;
+import org.mixvote.tlog.checkpoint.ForkException;
+import org.mixvote.tlog.entry.LogEntries;
+import org.mixvote.tlog.tile.Tile;
+
+/**
+ * The log to read among the checkpoints of several copies. Complete copies of one election end at
+ * different checkpoints, so an incomplete copy may have the largest one.
+ *
+ * @param warnings one for each copy without a valid checkpoint, and each larger checkpoint not used
+ */
+public record LogSelection(TiledLog log, List<String> warnings) {
+  static LogSelection select(
+      BoardReader source, BoardReader.Responses<CertifiedCheckpoint> responses) throws IOException {
+    NavigableMap<Long, CertifiedCheckpoint> checkpoints = indexBySize(responses.values());
+    List<String> warnings = new ArrayList<>();
+    responses
+        .failures()
+        .forEach(failure -> warnings.add("no checkpoint from a source: " + failure.getMessage()));
+    while (true) {
+      CertifiedCheckpoint newest = checkpoints.pollLastEntry().getValue();
+      try {
+        TiledLog log = TiledLog.open(source, newest);
+        for (CertifiedCheckpoint earlier : checkpoints.values()) {
+          log.requirePrefix(earlier);
+        }
+        if (!checkpoints.isEmpty()) {
+          readTail(source, log, checkpoints.firstKey());
+        }
+        return new LogSelection(log, List.copyOf(warnings));
+      } catch (IOException failure) {
+        if (checkpoints.isEmpty() || failure instanceof InterruptedIOException) {
+          throw failure;
+        }
+        warnings.add(
+            "the checkpoint of %s entries with the root %s is not used, because no source has its files: %s"
+                .formatted(newest.getSize(), newest.getRoot(), failure.getMessage()));
+      }
+    }
+  }
+
+  /** Returns the warnings as clauses that continue a sentence. */
+  public String formatWarnings() {
+    return String.join("", warnings.stream().map(warning -> "; " + warning).toList());
+  }
+
+  private static NavigableMap<Long, CertifiedCheckpoint> indexBySize(
+      List<CertifiedCheckpoint> checkpoints) {
+    NavigableMap<Long, CertifiedCheckpoint> bySize = new TreeMap<>();
+    for (CertifiedCheckpoint checkpoint : checkpoints) {
+      CertifiedCheckpoint other = bySize.putIfAbsent(checkpoint.getSize(), checkpoint);
+      if (other != null && !other.getRoot().equals(checkpoint.getRoot())) {
+        throw new ForkException(other, checkpoint);
+      }
+    }
+    return bySize;
+  }
+
+  /**
+   * Reads what {@code log} may add to a finished log of {@code earlierSize}: the entries after the
+   * last ballot, and the blobs of accusations, which are the only blobs logged after the outcome.
+   */
+  private static void readTail(BoardReader source, TiledLog log, long earlierSize)
+      throws IOException {
+    long logSize = log.getCheckpoint().getSize();
+    for (long index = Tile.countTiles(0, logSize) - 1;
+        index >= earlierSize / Tile.FULL_WIDTH;
+        index--) {
+      Tile tile = Tile.of(0, index, logSize);
+      List<byte[]> entries = log.readBundle(tile);
+      int skippedCount = Math.clamp(earlierSize - tile.getStartIndex(), 0, entries.size());
+      for (byte[] entry : entries.subList(skippedCount, entries.size()).reversed()) {
+        if (BallotEntry.isBallot(entry)) {
+          return;
+        }
+        for (StoredBlob blob : listAccusationBlobs(entry)) {
+          readBlob(source, blob.reference());
+        }
+      }
+    }
+  }
+
+  private static List<StoredBlob> listAccusationBlobs(byte[] entry) {
+    try {
+      return LogEntries.getType(entry) >= LogEntries.FIRST_APPLICATION_TYPE
+              && ElectionEntry.fromEntry(entry) instanceof TrusteeEntry trusteeEntry
+              && trusteeEntry.message() instanceof AccusationMessage accusation
+          ? accusation.getBlobs()
+          : List.of();
+    } catch (MalformedDataException _) {
+      // The replay of the log names this entry.
+      return List.of();
+    }
+  }
+
+  private static void readBlob(BoardReader source, BlobReference reference) throws IOException {
+    Blob blob = source.openBlob(reference);
+    for (int index = 0; index < reference.getChunkCount(); index++) {
+      var _ = blob.readChunk(index);
+    }
+  }
+}
