@@ -84,14 +84,26 @@ async function verifyPlaintexts(context: CountingContext): Promise<Map<number, U
     return { ...verdict, plaintexts };
   });
   const provenShards = new Map<number, Uint8Array>();
+  const provenBlobIds = new Map<number, string>();
   let doneCount = 0;
   for await (const [{ entry, aggregateShares }, verdict] of results) {
     if (verdict.failure) reportMisconduct(entry, verdict.failure);
-    if (verdict.isProven) provenShards.set(entry.shardIndex, verdict.plaintexts);
+    if (verdict.isProven) {
+      provenShards.set(entry.shardIndex, verdict.plaintexts);
+      provenBlobIds.set(entry.shardIndex, entry.plaintexts.id);
+    }
     for (const [index, failure] of verdict.shareFailures.entries()) {
       if (failure) reportMisconduct(aggregateShares[index]!, failure);
     }
     context.reportProgress("plaintexts", ++doneCount, decryption.claims.length);
+  }
+  // Points have one encoding, so equal plaintexts have one blob id. A refuted entry keeps its finding.
+  for (const { entry } of decryption.claims) {
+    const provenId = provenBlobIds.get(entry.shardIndex);
+    if (provenId !== undefined && provenId !== entry.plaintexts.id) {
+      const detail = `the plaintexts differ from the proven ones of shard ${entry.shardIndex}`;
+      reportMisconduct(entry, { check: "plaintexts.mismatch", detail });
+    }
   }
   return provenShards;
 }

@@ -47,7 +47,7 @@ public final class PublishedResult {
           "shuffle_count");
 
   /** The rules whose findings the exporter of version 1 did not list. */
-  private static final Set<String> LATER_RULES = Set.of("dkg.share");
+  private static final Set<String> LATER_RULES = Set.of("dkg.share", "plaintexts.mismatch");
 
   private final Path file;
   private final ObjectNode document;

@@ -13,6 +13,7 @@ import org.mixvote.common.Hash;
 import org.mixvote.crypto.ballot.AnswerCodec;
 import org.mixvote.crypto.ballot.BallotContext;
 import org.mixvote.crypto.ballot.BallotDraft;
+import org.mixvote.crypto.records.RecordCodec;
 import org.mixvote.election.entry.BallotEntry;
 import org.mixvote.election.entry.DealMessage;
 import org.mixvote.election.entry.ElectionEntry;
@@ -93,6 +94,10 @@ final class ValidSamples {
             "mixer 1: aggregate.proof",
             "replica 3: plaintexts.aggregate",
             "replica 3: result.tally"),
+        Sample.of(
+            "plaintexts-without-aggregate-shares",
+            ValidSamples::postPlaintextsBeforeResult,
+            "replica 3: plaintexts.mismatch"),
         Sample.of("invalid-plaintext", ValidSamples::countInvalidPlaintexts),
         Sample.of("fewer-ballots-than-replicas", ValidSamples::countThreeBallots),
         Sample.of("too-few-ballots", run -> castAndClose(run, 2)),
@@ -160,6 +165,14 @@ final class ValidSamples {
         ofReplica(3),
         new ResultMessage(trustees.getSealedListHash(), FalseProofSamples.FALSE_TALLY));
     trustees.certifyTally(TALLY);
+  }
+
+  /** Nobody answers the last two claims, of which only replica 3's is false. */
+  private static void postPlaintextsBeforeResult(SampleElection run) {
+    run.finishDecryption();
+    run.trustees.postPlaintexts(ofReplica(2), 1, RecordCodec::encodePoints);
+    run.trustees.postPlaintexts(ofReplica(3), 1, SampleElection::encodeCancellingErrors);
+    run.trustees.certifyTally(TALLY);
   }
 
   private static void endDealingByDeadline(SampleElection run) {

@@ -1,5 +1,6 @@
 package org.mixvote.election.verification;
 
+import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
@@ -25,6 +26,7 @@ import org.mixvote.crypto.records.RecordSource;
 import org.mixvote.election.entry.AccusationMessage;
 import org.mixvote.election.entry.AggregateShareMessage;
 import org.mixvote.election.entry.Logged;
+import org.mixvote.election.entry.PlaintextsMessage;
 import org.mixvote.election.entry.ShareShard;
 import org.mixvote.election.manifest.Manifest;
 import org.mixvote.election.participant.TrusteeId;
@@ -176,10 +178,45 @@ public final class DecryptionVerifier {
           .ifPresent(_ -> unprovenShards.clear(claim.getShardIndex()));
       misconduct.addAll(invalidShares.values());
     }
+    misconduct.addAll(listContradictedClaims(snapshot, findings));
     return new Report(
         sumTallies(snapshot, claim -> Optional.ofNullable(findings.get(claim.entry().entryHash()))),
         unprovenShards.stream().boxed().toList(),
         List.copyOf(misconduct));
+  }
+
+  /**
+   * {@code plaintexts.mismatch}: the claims that lack the shares for a finding, and differ from a
+   * proven claim. Points have one encoding, so equal plaintexts have one blob id.
+   */
+  private static List<Misconduct> listContradictedClaims(
+      ElectionSnapshot snapshot, Map<Hash, PlaintextFinding> findings) {
+    Map<Integer, Logged<PlaintextsMessage>> provenEntries = new HashMap<>();
+    List<Logged<PlaintextsMessage>> undecidedEntries = new ArrayList<>();
+    for (PlaintextClaim claim : snapshot.count().claims()) {
+      PlaintextFinding finding = findings.get(claim.entry().entryHash());
+      if (finding == null) {
+        undecidedEntries.add(claim.entry());
+      } else if (finding.tally().isPresent()) {
+        provenEntries.putIfAbsent(claim.getShardIndex(), claim.entry());
+      }
+    }
+    List<Misconduct> misconduct = new ArrayList<>();
+    for (Logged<PlaintextsMessage> entry : undecidedEntries) {
+      int shardIndex = entry.message().shardIndex();
+      Logged<PlaintextsMessage> proven = provenEntries.get(shardIndex);
+      if (proven != null
+          && !proven
+              .message()
+              .plaintexts()
+              .reference()
+              .equals(entry.message().plaintexts().reference())) {
+        String message = "the plaintexts differ from the proven ones of shard " + shardIndex;
+        misconduct.add(
+            Misconduct.of(entry, new VerificationException("plaintexts.mismatch", message)));
+      }
+    }
+    return misconduct;
   }
 
   /** Returns the statement of a shard's decryption shares, which includes its {@code list_hash}. */

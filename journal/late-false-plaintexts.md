@@ -1,0 +1,16 @@
+# False plaintexts just before the result named nobody
+
+**Found by** a review (model), on constructed boards.
+
+**Symptom.** A replica logged false plaintexts so late that no threshold of aggregate shares answered them. The tally was right,
+and neither verifier named the replica.
+
+**Cause.** An entry was judged only by its own aggregate shares, and none can be logged after the result.
+
+**Fix.** A verified result has proven plaintexts for every shard, and a list of points has one encoding. Both verifiers report
+any other blob id for that shard as `plaintexts.mismatch`. No log changes its validity.
+
+**Cost.** No further read or arithmetic. A `result.json` of version 2 that was exported earlier from such a board lacks the
+finding, so `audit --result` reports that difference until the result is exported again.
+
+**Test.** The sample `plaintexts-without-aggregate-shares`, in `SampleArchivesTest` and `verifier-agreement.test.ts`.
