@@ -7,6 +7,7 @@ import java.nio.file.FileSystemException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 import org.mixvote.audit.source.TiledLog;
 import org.mixvote.common.DurableFiles;
@@ -76,14 +77,23 @@ public record AuditState(
         formatVersion, electionId, checkpoint, verifiedEntryCount, verifiedRoot, entryHashes);
   }
 
+  /** Returns the longest checkpoint seen, with verified signatures. */
+  Optional<CertifiedCheckpoint> findCheckpoint(LogIdentity identity) {
+    if (checkpoint == null) {
+      return Optional.empty();
+    }
+    CertifiedCheckpoint earlier =
+        CertifiedCheckpoint.parseNote(identity, checkpoint.getBytes(UTF_8));
+    earlier.verify(identity);
+    return Optional.of(earlier);
+  }
+
   /** Requires that {@code log} starts with everything that this state has seen. */
   void requirePrefixOf(TiledLog log, LogIdentity identity) throws IOException {
     long logSize = log.getCheckpoint().getSize();
-    if (checkpoint != null) {
-      CertifiedCheckpoint earlier =
-          CertifiedCheckpoint.parseNote(identity, checkpoint.getBytes(UTF_8));
-      earlier.verify(identity);
-      log.requirePrefix(earlier);
+    Optional<CertifiedCheckpoint> earlier = findCheckpoint(identity);
+    if (earlier.isPresent()) {
+      log.requirePrefix(earlier.get());
     }
     if (verifiedEntryCount > logSize || !log.computeRoot(verifiedEntryCount).equals(verifiedRoot)) {
       throw new VerificationException(

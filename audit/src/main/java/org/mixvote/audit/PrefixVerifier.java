@@ -11,6 +11,7 @@ import java.util.stream.Stream;
 import org.mixvote.audit.facts.FactsRecorder;
 import org.mixvote.audit.source.TiledLog;
 import org.mixvote.common.Hash;
+import org.mixvote.common.VerificationException;
 import org.mixvote.election.entry.EntryHeader;
 import org.mixvote.election.entry.TrusteeMessage;
 import org.mixvote.election.manifest.Manifest;
@@ -29,6 +30,7 @@ import org.mixvote.election.verification.TranscriptVerifier;
 import org.mixvote.tlog.LogIdentity;
 import org.mixvote.tlog.blob.BlobReference;
 import org.mixvote.tlog.blob.StoredBlob;
+import org.mixvote.tlog.checkpoint.CertifiedCheckpoint;
 
 /** Verifies ever longer prefixes of one log, each entry and each proof once. Not thread-safe. */
 final class PrefixVerifier {
@@ -84,19 +86,35 @@ final class PrefixVerifier {
 
   /** Applies the entries of {@code log} that follow the applied ones. */
   ElectionSnapshot verifyEntries(TiledLog log) throws IOException {
+    long logSize = log.getCheckpoint().getSize();
+    long seenSize = state.findCheckpoint(identity).map(CertifiedCheckpoint::getSize).orElse(0L);
+    if (logSize < seenSize) {
+      // Only a log without an outcome is worth waiting for: a finished mirror need never grow.
+      scanEntries(log, this::applyUnrecordedEntries);
+      if (getSnapshot().getOutcome().isPresent()) {
+        throw new VerificationException(
+            "audit.state",
+            "the board offers a finished log of %s entries, but a log of %s was certified earlier; add a source that has it, or use another state file"
+                .formatted(logSize, seenSize));
+      }
+    }
     state.requirePrefixOf(log, identity);
+    scanEntries(log, entries -> applyEntries(log, entries));
+    return getSnapshot();
+  }
+
+  private void scanEntries(TiledLog log, TiledLog.BatchConsumer consumer) throws IOException {
     log.scanEntries(
         getSnapshot().logSize(),
         entries -> {
           long firstIndex = getSnapshot().logSize();
           try {
-            applyEntries(log, entries);
+            consumer.acceptEntries(entries);
           } catch (InvalidLogException failure) {
             throw describeInvalidEntry(
                 failure, entries.get((int) (failure.getLogIndex() - firstIndex)));
           }
         });
-    return getSnapshot();
   }
 
   /** Verifies each commitment and shuffle on which the applied entries have decided. */
@@ -129,10 +147,23 @@ final class PrefixVerifier {
     return getSnapshot().blobs().size();
   }
 
-  private void applyEntries(TiledLog log, List<byte[]> entries) throws IOException {
+  /**
+   * Replays the leading {@code entries} that an earlier run has verified, and returns their count.
+   */
+  private int replayVerifiedEntries(List<byte[]> entries) {
     int verifiedCount =
         Math.clamp(state.verifiedEntryCount() - getSnapshot().logSize(), 0, entries.size());
     election.replayVerifiedEntries(entries.subList(0, verifiedCount));
+    return verifiedCount;
+  }
+
+  /** Keeps the state's longer checkpoint. A later log must extend both that and these entries. */
+  private void applyUnrecordedEntries(List<byte[]> entries) {
+    election.verifyAndApply(entries.subList(replayVerifiedEntries(entries), entries.size()));
+  }
+
+  private void applyEntries(TiledLog log, List<byte[]> entries) throws IOException {
+    int verifiedCount = replayVerifiedEntries(entries);
     if (verifiedCount < entries.size()) {
       // Reading the root may fail and be retried, so it precedes the change of the election state.
       AuditState next =

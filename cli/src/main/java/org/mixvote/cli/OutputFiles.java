@@ -10,6 +10,7 @@ import java.util.HashSet;
 import java.util.Objects;
 import java.util.Set;
 import org.mixvote.common.DurableFiles;
+import org.mixvote.tlog.BoardPaths;
 
 /**
  * Checks a command's output paths before it does any work. A path can be taken later, so the
@@ -29,10 +30,30 @@ public final class OutputFiles {
       if (Files.exists(file, LinkOption.NOFOLLOW_LINKS)) {
         throw new FileAlreadyExistsException(file.toString());
       }
+      requireOutsideArchive(file);
       Path directory = Objects.requireNonNull(absoluteFile.getParent());
       DurableFiles.createDirectories(directory);
       if (!Files.isWritable(directory)) {
         throw new AccessDeniedException(directory.toString());
+      }
+    }
+  }
+
+  /** Refuses a path inside an archive, whose audit fails at any foreign file. */
+  public static void requireOutsideArchive(Path path) throws IOException {
+    Path parent = path.toAbsolutePath().normalize().getParent();
+    while (parent != null && !Files.exists(parent)) {
+      parent = parent.getParent();
+    }
+    for (Path directory = parent == null ? null : parent.toRealPath();
+        directory != null;
+        directory = directory.getParent()) {
+      if (Files.exists(directory.resolve(BoardPaths.MANIFEST))
+          && Files.exists(directory.resolve(BoardPaths.CHECKPOINT))
+          && Files.isDirectory(directory.resolve("tile"))) {
+        throw new UsageException(
+            "%s is inside the archive %s, which must hold no other file"
+                .formatted(path, directory));
       }
     }
   }

@@ -1,7 +1,5 @@
 package org.mixvote.cli;
 
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
@@ -11,6 +9,8 @@ import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.mixvote.common.Hash;
 
 class AuditorCommandsTest {
@@ -56,6 +56,23 @@ class AuditorCommandsTest {
 
     assertThat(fixture.runCommand("audit ./replica-1/data" + boardOptions).assertSuccess().output())
         .contains("no checkpoint from a source: " + fixture.resolvePath("replica-1/data"));
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "audit --state-file ./auditor/archive/state.json",
+        "audit --state-file ./link/0/state.json",
+        "archive --output-directory ./auditor/archive/copies/first",
+        "export result --output-directory ./auditor/archive/result"
+      })
+  void outputInsideAnArchiveIsRefused(String command) throws IOException {
+    Files.createSymbolicLink(
+        fixture.resolvePath("link"), fixture.resolvePath("auditor/archive/tile"));
+
+    fixture.runCommand(command + boardOptions).assertFailure(2, "is inside the archive");
+
+    fixture.runCommand("audit" + boardOptions).assertSuccess();
   }
 
   @Test

@@ -5,6 +5,7 @@ import java.nio.file.Path;
 import java.util.concurrent.Callable;
 import org.mixvote.cli.ElectionIdOption;
 import org.mixvote.cli.ExitStatus;
+import org.mixvote.cli.OutputFiles;
 import org.mixvote.cli.OutputOptions;
 import org.mixvote.client.archive.ArchiveWriter;
 import org.mixvote.rehearsal.control.Progress;
@@ -34,6 +35,7 @@ public final class ArchiveCommand implements Callable<Integer> {
 
   @Override
   public Integer call() throws IOException {
+    OutputFiles.requireOutsideArchive(outputDirectory);
     Progress progress = new Progress(output::printProgress);
     ArchiveWriter.ProgressListener listener =
         new ArchiveWriter.ProgressListener() {

@@ -11,6 +11,7 @@ import org.mixvote.audit.AuditReport;
 import org.mixvote.cli.CommandClock;
 import org.mixvote.cli.ElectionIdOption;
 import org.mixvote.cli.ExitStatus;
+import org.mixvote.cli.OutputFiles;
 import org.mixvote.cli.OutputOptions;
 import org.mixvote.cli.UsageException;
 import org.mixvote.client.audit.Audit;
@@ -55,6 +56,9 @@ public final class AuditCommand implements Callable<Integer> {
   public Integer call() throws IOException {
     if (isFollowing && board.isDirectory()) {
       throw new UsageException("--follow needs the URL of a replica or mirror, not a directory");
+    }
+    if (stateFile != null) {
+      OutputFiles.requireOutsideArchive(stateFile);
     }
     AuditOptions options =
         new AuditOptions(

@@ -37,6 +37,7 @@ import org.mixvote.audit.AuditCheck;
 import org.mixvote.audit.AuditReport;
 import org.mixvote.client.archive.ArchiveWriter;
 import org.mixvote.client.board.BoardSource;
+import org.mixvote.common.Directories;
 import org.mixvote.election.verification.ProvingTrustees;
 import org.mixvote.tlog.BoardPaths;
 import org.mixvote.tlog.blob.StoredBlob;
@@ -210,6 +211,37 @@ class MirrorTest {
   }
 
   @Test
+  void resumedFollowerWaitsForAShorterLogOnlyUntilItsOutcome() throws IOException {
+    Path stateFile = directory.resolve("state.json");
+    Path unfinished = directory.resolve("unfinished");
+    Path finished = directory.resolve("finished");
+    run.finishCasting();
+    run.writeArchive(unfinished);
+    run.finishElection(TALLY);
+    run.writeArchive(finished);
+    run.driver.advanceUptime(1);
+    run.writeArchive(download);
+    assertTally(
+        auditSource(
+            BoardSource.openDirectory(download),
+            new AuditOptions(Optional.empty(), Optional.of(stateFile))));
+    byte[] state = Files.readAllBytes(stateFile);
+
+    publishArchive(unfinished);
+    assertThat(
+            followMirror(Optional.of(stateFile), new ArrayList<>(), () -> publishArchive(finished))
+                .getFailure()
+                .orElseThrow())
+        .startsWith("audit.state")
+        .contains("was certified earlier");
+    assertThat(stateFile).hasBinaryContent(state);
+
+    publishArchive(unfinished);
+    assertTally(
+        followMirror(Optional.of(stateFile), new ArrayList<>(), () -> publishArchive(download)));
+  }
+
+  @Test
   void downloadResumesRepairsAndGrows() throws IOException {
     publishAfter(run::finishCascade);
     Files.delete(mirror.directory.resolve(getReplyPath(2)));
@@ -326,6 +358,11 @@ class MirrorTest {
   /** Runs the next of {@code events} whenever the follower waits; it must not outlast them. */
   private AuditReport followElection(List<String> reasons, Runnable... events) throws IOException {
     run.writeArchive(mirror.directory);
+    return followMirror(Optional.empty(), reasons, events);
+  }
+
+  private AuditReport followMirror(
+      Optional<Path> stateFile, List<String> reasons, Runnable... events) throws IOException {
     AuditListener listener =
         new AuditListener() {
           @Override
@@ -343,8 +380,17 @@ class MirrorTest {
     return Audit.auditBoard(
         openSource(mirror),
         run.getElectionId(),
-        new AuditOptions(Optional.of(Duration.ZERO), Optional.empty()),
+        new AuditOptions(Optional.of(Duration.ZERO), stateFile),
         listener);
+  }
+
+  private void publishArchive(Path archive) {
+    try {
+      Directories.deleteDirectory(mirror.directory);
+      Directories.copyDirectory(archive, mirror.directory);
+    } catch (IOException exception) {
+      throw new UncheckedIOException(exception);
+    }
   }
 
   private void publishAfter(Runnable stage) {
