@@ -12,6 +12,14 @@ test("a receipt survives editors and mail programs", () => {
     Buffer.from(`\ufeff${receipt}`, "utf16le").swap16(),
     Buffer.from(receipt.replaceAll("—", "\x97"), "latin1"),
     Buffer.from(receipt.replace(/.{72}/g, "$&\n").replaceAll("\n", " \r\n> ")),
+    Buffer.from(
+      receipt
+        .replaceAll("=", "=3D")
+        .replaceAll("—", "=E2=80=94")
+        .replace(/(?:=..|[^=\n]){50}/g, "$&=\n")
+        .replaceAll("\n", "\r\n"),
+    ),
+    Buffer.from(`https://example.org/?a=3D\n${receipt}`),
     Buffer.from(`Grüße,\n\n${receipt}\n-- \nSent from my phone`),
   ];
   for (const file of files) assert.equal(readReceiptFile(board.election, file).text, receipt);

@@ -27,10 +27,21 @@ const COMPACT_RECEIPT =
   /c2sp\.org\/tlog-proof@v1extra(.{356})index(\d{1,15}?)((?:[^=]{43}=){0,64}?)(mixvote\/v1\/[0-9a-f]{64})(\d{1,15}?)([^=]{43}=)/;
 const COMPACT_SIGNATURE = /(mixvote\/replica\/\d{1,2}?)([^=]{91}=)/g;
 
+/** RFC 2045. It would remove a plain receipt's base64 padding, so the plain form is tried first. */
+function decodeQuotedPrintable(text: string): string {
+  return text.replace(/=(?:([0-9a-f]{2})|[ \t]*\r?\n)/gi, (_, code?: string) =>
+    code ? String.fromCharCode(Number.parseInt(code, 16)) : "",
+  );
+}
+
 /** Undoes an editor's or a mail program's encoding, wrapping, quoting and surrounding text. */
 export function decodeReceiptFile(bytes: Uint8Array): string {
   // Only ASCII characters carry data, and their bytes are equal in UTF-8, UTF-16 and ANSI.
-  const symbols = new TextDecoder("latin1").decode(bytes).replace(/[^\w+/=.@-]/g, "");
+  const content = new TextDecoder("latin1").decode(bytes);
+  const symbols =
+    [content, decodeQuotedPrintable(content)]
+      .map((text) => text.replace(/[^\w+/=.@-]/g, ""))
+      .find((candidate) => COMPACT_RECEIPT.test(candidate)) ?? "";
   const [, entry, logIndex, proof = "", origin, size, root] = COMPACT_RECEIPT.exec(symbols) ?? [];
   if (!entry) return `${decodeUtf8(bytes).replaceAll("\r\n", "\n").trim()}\n`;
   return [

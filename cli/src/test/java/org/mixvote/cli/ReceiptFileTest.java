@@ -40,6 +40,9 @@ class ReceiptFileTest {
             receipt.replace('\n', ' '),
             receipt.replaceAll(".{30}", "$0\n"),
             receipt.replace("—", "--").replaceAll("(?m)^", "> "),
+            encodeQuotedPrintable(receipt),
+            encodeQuotedPrintable("Für Ann:\n" + receipt.replaceAll("(?m)^", "> ")),
+            "https://example.org/?a=3D\n" + receipt,
             "Dear Ann,\n\n" + receipt + "\n-- \nSent from my phone");
     return Stream.concat(
         texts.map(text -> text.getBytes(UTF_8)),
@@ -61,6 +64,14 @@ class ReceiptFileTest {
     assertThatThrownBy(() -> readReceipt(receipt.repeat(2).getBytes(UTF_8)))
         .hasMessageContaining("more than one receipt");
     assertThatThrownBy(() -> readReceipt(new byte[10])).hasMessageContaining("has no line");
+  }
+
+  private static String encodeQuotedPrintable(String text) {
+    return text.replace("=", "=3D")
+        .replace("—", "=E2=80=94")
+        .replace("ü", "=C3=BC")
+        .replaceAll("(?:=..|[^=\n]){50}", "$0=\n")
+        .replace("\n", "\r\n");
   }
 
   private static String readReceipt(byte[] content) throws IOException {

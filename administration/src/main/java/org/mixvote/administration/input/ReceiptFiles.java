@@ -5,9 +5,13 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.HexFormat;
+import java.util.Optional;
 import java.util.function.Function;
+import java.util.regex.MatchResult;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
 import org.mixvote.common.MalformedDataException;
 import org.mixvote.election.json.DocumentFiles;
 
@@ -26,6 +30,8 @@ public final class ReceiptFiles {
           """,
           Pattern.COMMENTS);
   private static final Pattern SIGNATURE = Pattern.compile("(mixvote/replica/\\d{1,5})([^=]{91}=)");
+  private static final Pattern QUOTED_PRINTABLE_ESCAPE =
+      Pattern.compile("=(?:(\\p{XDigit}{2})|[ \\t]*\\R)");
 
   private ReceiptFiles() {}
 
@@ -36,18 +42,22 @@ public final class ReceiptFiles {
   }
 
   private static byte[] restoreText(byte[] bytes) {
-    String symbols = IGNORED_CHARACTERS.matcher(new String(bytes, ISO_8859_1)).replaceAll("");
-    int start = symbols.indexOf(START);
-    if (start < 0) {
-      throw new MalformedDataException("has no line \"c2sp.org/tlog-proof@v1\"");
-    }
-    if (start != symbols.lastIndexOf(START)) {
+    String content = new String(bytes, ISO_8859_1);
+    String symbols =
+        Stream.of(content, decodeQuotedPrintable(content))
+            .map(text -> IGNORED_CHARACTERS.matcher(text).replaceAll(""))
+            .filter(candidate -> matchFields(candidate).isPresent())
+            .findFirst()
+            .orElseThrow(
+                () ->
+                    new MalformedDataException(
+                        IGNORED_CHARACTERS.matcher(content).replaceAll("").contains(START)
+                            ? "a part of the receipt is missing or altered"
+                            : "has no line \"c2sp.org/tlog-proof@v1\""));
+    if (symbols.indexOf(START) != symbols.lastIndexOf(START)) {
       throw new MalformedDataException("has more than one receipt");
     }
-    Matcher fields = FIELDS.matcher(symbols).region(start + START.length(), symbols.length());
-    if (!fields.lookingAt()) {
-      throw new MalformedDataException("a part of the receipt is missing or altered");
-    }
+    MatchResult fields = matchFields(symbols).orElseThrow();
     StringBuilder text =
         new StringBuilder(
             "c2sp.org/tlog-proof@v1\nextra %s\nindex %s\n%s\n%s\n%s\n%s\n\n"
@@ -63,5 +73,28 @@ public final class ReceiptFiles {
         .results()
         .forEach(line -> text.append("— %s %s\n".formatted(line.group(1), line.group(2))));
     return text.toString().getBytes(UTF_8);
+  }
+
+  private static Optional<MatchResult> matchFields(String symbols) {
+    int start = symbols.indexOf(START);
+    if (start < 0) {
+      return Optional.empty();
+    }
+    Matcher fields = FIELDS.matcher(symbols).region(start + START.length(), symbols.length());
+    return fields.lookingAt() ? Optional.of(fields) : Optional.empty();
+  }
+
+  /**
+   * RFC 2045. It would remove a plain receipt's base64 padding, so the plain form is tried first.
+   */
+  private static String decodeQuotedPrintable(String text) {
+    return QUOTED_PRINTABLE_ESCAPE
+        .matcher(text)
+        .replaceAll(
+            escape ->
+                escape.group(1) == null
+                    ? ""
+                    : Matcher.quoteReplacement(
+                        Character.toString(HexFormat.fromHexDigits(escape.group(1)))));
   }
 }
