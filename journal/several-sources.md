@@ -10,6 +10,7 @@
 | A stale mirror beside a slow source gave "unfinished"; a slow source's fork went unnoticed | Checkpoints were collected for 2 s after a third had arrived, and not retried | Every source gets the attempts that it would get alone. The report names those without a checkpoint |
 | An update of a mirror failed both verifiers and `receipt check --archive` | The update deletes partial tiles, and no reader tried another file | Readers take a prefix of the full tile, or of the tile at the mirror's present checkpoint |
 | `archive` did not repair `manifest.json` | Only that file marked the directory as the election's | A valid checkpoint marks it too |
+| The data directory of a replica that ran without `init` was unreadable | Without `pinned/`, it was taken for an archive | Its `board/` identifies it. It has no manifest, so the message asks for a copy |
 
 By reading, two `archive` runs in one directory could delete each other's partial tiles. A run now locks the manifest.
 

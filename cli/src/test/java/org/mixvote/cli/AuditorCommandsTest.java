@@ -11,6 +11,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.mixvote.common.Directories;
 import org.mixvote.common.Hash;
 
 class AuditorCommandsTest {
@@ -73,6 +74,18 @@ class AuditorCommandsTest {
     fixture.runCommand(command + boardOptions).assertFailure(2, "is inside the archive");
 
     fixture.runCommand("audit" + boardOptions).assertSuccess();
+  }
+
+  @Test
+  void dataDirectoryWithoutInitIsReadWithACopyOfTheManifest() throws IOException {
+    Directories.deleteDirectory(fixture.resolvePath("replica-1/data/pinned"));
+    String command = "audit" + boardOptions.replace("auditor/archive", "replica-1/data");
+
+    fixture.runCommand(command).assertFailure(1, "ran without 'init'");
+    Files.copy(
+        fixture.resolvePath("public/manifest.json"),
+        fixture.resolvePath("replica-1/data/manifest.json"));
+    fixture.runCommand(command).assertSuccess();
   }
 
   @Test

@@ -32,19 +32,34 @@ public final class StoredBoardCopy implements BoardCopy {
 
   /** Opens {@code directory}: an archive, or a replica's data directory or backup. */
   public static BoardCopy openDirectory(Path directory) throws IOException {
-    if (!Files.isDirectory(directory.resolve(PinnedNode.DIRECTORY_NAME))) {
+    boolean isPinned = Files.isDirectory(directory.resolve(PinnedNode.DIRECTORY_NAME));
+    if (!isPinned && !Files.isDirectory(Replica.getBoardDirectory(directory))) {
       return new DirectoryCopy(directory);
     }
+    return new StoredBoardCopy(
+        directory,
+        isPinned ? readPinnedManifest(directory) : readUnpinnedManifest(directory),
+        ReadOnlyLog.open(Replica.getBoardDirectory(directory)));
+  }
+
+  private static Manifest readPinnedManifest(Path directory) throws IOException {
     PinnedNode node = PinnedNode.read(directory);
     if (node.toTrustee().isMixer()) {
       throw new IOException(
           "%s belongs to %s, and only replicas store the board"
               .formatted(directory, node.toTrustee()));
     }
-    return new StoredBoardCopy(
-        directory,
-        node.toSettings(directory, Map.of()).readManifest(),
-        ReadOnlyLog.open(Replica.getBoardDirectory(directory)));
+    return node.toSettings(directory, Map.of()).readManifest();
+  }
+
+  private static Manifest readUnpinnedManifest(Path directory) throws IOException {
+    Path file = directory.resolve(BoardPaths.MANIFEST);
+    if (Files.notExists(file)) {
+      throw new IOException(
+          "%s belongs to a replica that ran without 'init', and has no manifest; copy the election's manifest to %s"
+              .formatted(directory, file));
+    }
+    return Manifest.read(file);
   }
 
   @Override
