@@ -57,6 +57,7 @@ class DataDirectoryTest {
     files.initializeNode(REPLICA, data, "").assertSuccess();
     files.initializeNode(REPLICA, data, "").assertFailure(1, "already holds a board");
     files.initializeNode(MIXER, data, "").assertFailure(1, "belongs to replica 0");
+    Files.delete(directory.resolve("roll.bin"));
     new TestElection(4, 1, 11).getRoll().write(directory.resolve("roll.bin"));
     files.initializeNode(REPLICA, restored, "").assertFailure(1, "is not the roll");
     assertThat(restored).doesNotExist();
@@ -136,6 +137,7 @@ class DataDirectoryTest {
   @Test
   void runRefusesASubstitutedPinnedManifest() throws IOException {
     files.initializeNode(MIXER, data, "").assertSuccess();
+    Files.delete(data.resolve("pinned/manifest.json"));
     new TestElection(4, 1, 11).getManifest().write(data.resolve("pinned/manifest.json"));
     runCommand("mixer run --data-directory ?", data)
         .assertFailure(1, ELECTION.getManifest().getElectionId().toHex());

@@ -88,7 +88,7 @@ public final class Manifest {
   }
 
   public void write(Path file) throws IOException {
-    DurableFiles.writeFile(file, bytes);
+    DurableFiles.createFile(file, bytes);
   }
 
   public byte[] toBytes() {

@@ -54,7 +54,7 @@ public final class Roll {
   }
 
   public void write(Path file) throws IOException {
-    DurableFiles.writeFile(
+    DurableFiles.createFile(
         file,
         output -> {
           output.write(FILE_HEADER);

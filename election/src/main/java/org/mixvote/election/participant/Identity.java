@@ -43,6 +43,6 @@ public record Identity(Role role, String name, VerifyingKey signingKey, Point en
   }
 
   public void write(Path file) throws IOException {
-    DurableFiles.writeFile(file, Json.encodePretty(new Document(FORMAT_VERSION, this)));
+    DurableFiles.createFile(file, Json.encodePretty(new Document(FORMAT_VERSION, this)));
   }
 }
