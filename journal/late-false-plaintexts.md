@@ -10,7 +10,11 @@ and neither verifier named the replica.
 **Fix.** A verified result has proven plaintexts for every shard, and a list of points has one encoding. Both verifiers report
 any other blob id for that shard as `plaintexts.mismatch`. No log changes its validity.
 
-**Cost.** No further read or arithmetic. A `result.json` of version 2 that was exported earlier from such a board lacks the
+**The same kind.** The state dropped the verdicts on a shuffle when it voided it, so false ones named nobody. It now keeps them,
+and both verifiers judge them; an honest replica's verdict depends only on the shuffle and its own input. The report of an
+unfinished election listed no misconduct, although cheaters may be why it is unfinished. It now lists every false entry so far.
+
+**Cost.** The audit of an unfinished election also verifies its undecided proofs and its decryption. A `result.json` of version 2 that was exported earlier from such a board lacks the
 finding, so `audit --result` reports that difference until the result is exported again.
 
-**Test.** The sample `plaintexts-without-aggregate-shares`, in `SampleArchivesTest` and `verifier-agreement.test.ts`.
+**Test.** The samples `plaintexts-without-aggregate-shares`, `verdicts-on-voided-steps` and `unfinished-with-…`, in `SampleArchivesTest` and `verifier-agreement.test.ts`.

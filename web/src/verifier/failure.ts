@@ -8,12 +8,12 @@ export interface Failure {
   detail: string;
 }
 
-/** A failure of an election, with the entry that causes it and the misconduct that explains it. */
+/** A failure of an election, with the misconduct that explains it and any entry that causes it. */
 export class EntryError extends VerificationError {
   constructor(
     check: string,
     detail: string,
-    readonly entry: { logIndex: number; type: string; author: string },
+    readonly entry: { logIndex: number; type: string; author: string } | undefined,
     readonly misconduct: Misconduct[] = [],
   ) {
     super(check, detail);

@@ -8,7 +8,7 @@ import type { BoardSource } from "./board/source";
 import { TiledLog } from "./board/tiled-log";
 import { type Election, verifyManifest } from "./election";
 import { FactsRecorder } from "./facts/recorder";
-import { parseTextFile } from "./failure";
+import { EntryError, parseTextFile } from "./failure";
 import { MAXIMUM_ROLL_SIZE } from "./limits";
 import { tryDecompressPoint } from "./math/points";
 import { buildFailureReport, buildSuccessReport, type CheckResult, type Report } from "./report";
@@ -16,10 +16,11 @@ import { ElectionState } from "./state/election-state";
 import type { TaskRunner } from "./threads/tasks";
 import {
   createMisconductList,
+  type Misconduct,
   type ProgressListener,
   type TranscriptContext,
 } from "./transcript/context";
-import { verifyCounting } from "./transcript/counting";
+import { checkDecryption, verifyCounting } from "./transcript/counting";
 import { verifyMixing } from "./transcript/mixing";
 import { type ReceiptFile, type ReceiptResult, verifyReceipt } from "./transcript/receipts";
 import { replayLog } from "./transcript/replay";
@@ -84,13 +85,16 @@ async function readRoll(source: BoardSource, election: Election): Promise<Uint8A
   return roll;
 }
 
-async function requireOutcome({ outcome }: ElectionState, logSize: number): Promise<string> {
-  requireCheck(
-    outcome,
-    "audit.unfinished",
-    `the election is unfinished: the log ends after ${logSize} entries`,
-  );
-  return outcome;
+async function requireOutcome(
+  context: TranscriptContext,
+  misconduct: Misconduct[],
+  logSize: number,
+): Promise<string> {
+  const { outcome, decryption } = context.state;
+  if (outcome) return outcome;
+  if (decryption) await checkDecryption(context, decryption);
+  const detail = `the election is unfinished: the log ends after ${logSize} entries`;
+  throw new EntryError("audit.unfinished", detail, undefined, misconduct);
 }
 
 /** Returns the number of distinct blobs, with the roll. */
@@ -156,7 +160,7 @@ async function runSteps(
   );
   await runStep(
     "outcome",
-    () => requireOutcome(state, log.size),
+    () => requireOutcome(context, misconduct, log.size),
     (outcome) => `the outcome is ${outcome}`,
   );
   const facts = await recorder.buildFacts(log);

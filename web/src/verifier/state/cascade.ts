@@ -28,6 +28,7 @@ export class Cascade {
   /** In log order, without the voided ones. */
   readonly shuffles = new Map<Trustee, Review<"shuffle">>();
   readonly voidedShuffles: TrusteeEntry<"shuffle">[] = [];
+  readonly voidedReviews: Review<"shuffle">[] = [];
   /** Each trustee's latest. */
   readonly readyEntries = new Map<Trustee, TrusteeEntry<"ready">>();
   /** Absent until the cascade starts. */
@@ -218,6 +219,7 @@ export class Cascade {
   }
 
   private voidLaterSteps(): void {
+    this.voidedReviews.push(...this.undecidedShuffles);
     for (const { entry } of this.undecidedShuffles.splice(0)) {
       this.shuffles.delete(entry.author);
       this.voidedShuffles.push(entry);

@@ -147,20 +147,38 @@ function describeDifferences(election: Election, posted: Totals, proven: Totals)
   return `the plaintexts give ${differences.join("; ")}`;
 }
 
+/** Reports the false entries after the seal. Totals are judged once every shard is proven. */
+export async function checkDecryption(transcript: TranscriptContext, decryption: Decryption) {
+  const { election } = transcript.state;
+  const context = {
+    ...transcript,
+    decryption,
+    sealedList: await readList(transcript, transcript.state.cascade.currentListHash!),
+    verificationKeys: computeVerificationKeys(transcript.state),
+  };
+  await evaluateAccusations(context);
+  const shards = await verifyPlaintexts(context);
+  const shardIndexes = [...Array(decryption.shardCount).keys()];
+  const unprovenIndexes = shardIndexes.filter((index) => !shards.has(index));
+  if (unprovenIndexes.length > 0) return { unprovenIndexes };
+  const totals = countAnswers(election, concatBytes(...shards.values()));
+  for (const result of decryption.results) {
+    if (isDeepStrictEqual(result.totals, totals)) continue;
+    transcript.reportMisconduct(result, {
+      check: "result.tally",
+      detail: describeDifferences(election, result.totals, totals),
+    });
+  }
+  return { unprovenIndexes, totals };
+}
+
 export async function verifyCounting(
   transcript: TranscriptContext,
   decryption: Decryption,
 ): Promise<Totals> {
   const { election } = transcript.state;
-  const { certifiedTotals, results, shardCount } = decryption;
+  const { certifiedTotals, results } = decryption;
   const { misconduct, reportMisconduct } = createMisconductList();
-  const context = {
-    ...transcript,
-    reportMisconduct,
-    decryption,
-    sealedList: await readList(transcript, transcript.state.cascade.currentListHash!),
-    verificationKeys: computeVerificationKeys(transcript.state),
-  };
   const createFailure = (check: string, reason: string) => {
     const certifying = results.filter(({ totals }) => isDeepStrictEqual(totals, certifiedTotals));
     const signers = formatTrustees(certifying.map(({ author }) => author));
@@ -168,21 +186,15 @@ export async function verifyCounting(
     const detail = `${signers} certified a result at log entry ${last.logIndex}, but ${reason}`;
     return new EntryError(check, detail, { ...last, author: last.author.name }, misconduct);
   };
-  await evaluateAccusations(context);
-  const shards = await verifyPlaintexts(context);
-  const unprovenIndexes = [...Array(shardCount).keys()].filter((index) => !shards.has(index));
-  if (unprovenIndexes.length > 0) {
+  const { unprovenIndexes, totals } = await checkDecryption(
+    { ...transcript, reportMisconduct },
+    decryption,
+  );
+  if (!totals) {
     throw createFailure(
       "result.plaintexts",
       `the shards [${unprovenIndexes.join(", ")}] have no proven plaintexts`,
     );
-  }
-  const totals = countAnswers(election, concatBytes(...shards.values()));
-  for (const result of results.filter((entry) => !isDeepStrictEqual(entry.totals, totals))) {
-    reportMisconduct(result, {
-      check: "result.tally",
-      detail: describeDifferences(election, result.totals, totals),
-    });
   }
   if (!isDeepStrictEqual(certifiedTotals, totals)) {
     throw createFailure("result.tally", describeDifferences(election, certifiedTotals!, totals));

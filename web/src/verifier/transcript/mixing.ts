@@ -46,11 +46,8 @@ async function checkProof(
   });
 }
 
-function compareVerdicts(
-  { reportMisconduct }: TranscriptContext,
-  { entry, decision, verdicts }: Review<"commitment" | "shuffle">,
-  failure?: Failure,
-): void {
+/** Returns the author if the entry is invalid, and each replica whose verdict is false. */
+function judgeReview({ entry, verdicts }: Review<"commitment" | "shuffle">, failure?: Failure) {
   const finding = failure ? `fails ${failure.check}: ${failure.detail}` : "is valid";
   const subject = `the ${entry.type} of ${entry.author.name} at log entry ${entry.logIndex}, which ${finding}`;
   const falseDecision = failure ? "accepted" : "rejected";
@@ -62,6 +59,16 @@ function compareVerdicts(
     }),
   );
   if (failure) misconduct.push(createMisconduct(entry, failure));
+  return { subject, falseDecision, falseVerdicts, misconduct };
+}
+
+function compareVerdicts(
+  { reportMisconduct }: TranscriptContext,
+  review: Review<"commitment" | "shuffle">,
+  failure?: Failure,
+): void {
+  const { entry, decision } = review;
+  const { subject, falseDecision, falseVerdicts, misconduct } = judgeReview(review, failure);
   if (decision === falseDecision) {
     const signers = formatTrustees(falseVerdicts.map(({ author }) => author));
     throw new EntryError(
@@ -74,20 +81,23 @@ function compareVerdicts(
   for (const item of misconduct) reportMisconduct(item, item);
 }
 
-/** An input that does not decode is not the fault of the entry's author. */
+/** An input that does not decode makes an accepting verdict false, but is not the author's fault. */
 async function checkVoidedShuffle(
   context: TranscriptContext,
-  entry: TrusteeEntry<"shuffle">,
+  review: Review<"shuffle">,
 ): Promise<void> {
+  const { entry } = review;
   const failure = await checkProof(context, entry);
-  if (!failure) return;
-  const inputList = await readList(context, entry.inputHash);
-  if (!findFailure(() => decodeCiphertexts(inputList))) context.reportMisconduct(entry, failure);
+  const inputList = failure && (await readList(context, entry.inputHash));
+  const isInputInvalid = inputList && findFailure(() => decodeCiphertexts(inputList));
+  for (const item of judgeReview(review, failure).misconduct) {
+    if (!isInputInvalid || item.logIndex !== entry.logIndex) context.reportMisconduct(item, item);
+  }
 }
 
 /** Returns the number of proofs. */
 export async function verifyMixing(context: TranscriptContext): Promise<number> {
-  const { commitments, shuffles, voidedShuffles } = context.state.cascade;
+  const { commitments, shuffles, voidedReviews } = context.state.cascade;
   // A shuffle's commitment is accepted, so an invalid one fails the run before the shuffle's turn.
   const reviews = [...commitments.values(), ...shuffles.values()];
   const results = mapConcurrently(reviews, context.runner.threadCount, ({ entry }) =>
@@ -98,6 +108,6 @@ export async function verifyMixing(context: TranscriptContext): Promise<number> 
     compareVerdicts(context, review, failure);
     context.reportProgress("commitments and shuffles", ++doneCount, reviews.length);
   }
-  for (const entry of voidedShuffles) await checkVoidedShuffle(context, entry);
-  return reviews.length + voidedShuffles.length;
+  for (const review of voidedReviews) await checkVoidedShuffle(context, review);
+  return reviews.length + voidedReviews.length;
 }

@@ -11,7 +11,10 @@ import type { TranscriptContext } from "./context";
 
 const BALLOT_BATCH_SIZE = 1024;
 
-function createEntryError(entry: EntryError["entry"], { check, detail }: Failure): EntryError {
+function createEntryError(
+  entry: NonNullable<EntryError["entry"]>,
+  { check, detail }: Failure,
+): EntryError {
   const code = check === "encoding" ? "malformed" : check;
   const subject = `log entry ${entry.logIndex} is invalid (type ${entry.type}, author ${entry.author})`;
   return new EntryError(`entry.${code}`, `${subject}: ${detail}`, entry);

@@ -41,6 +41,7 @@ public final class BoardVerifier {
   private volatile String currentCheckName = "";
   private @Nullable TiledLog longestLog;
   private String sourceWarnings = "";
+  private List<Misconduct> unfinishedMisconduct = List.of();
 
   private BoardVerifier(BoardReader source, Optional<Path> stateFile, AuditHost host) {
     this.source = source;
@@ -68,7 +69,9 @@ public final class BoardVerifier {
       audit.checks.putLast(name, AuditCheck.ofFailure(name, failure));
       return audit.buildReport(
           Optional.empty(),
-          failure instanceof FaultyEntryException faulty ? faulty.getMisconduct() : List.of());
+          failure instanceof FaultyEntryException faulty
+              ? faulty.getMisconduct()
+              : audit.unfinishedMisconduct);
     }
   }
 
@@ -98,10 +101,7 @@ public final class BoardVerifier {
                 "the roll matches the manifest, and its %s keys are valid points"
                     .formatted(manifest.getRollSize()));
     TiledLog log = followLog(manifest, verifier);
-    recordCheck(
-        "outcome",
-        () -> requireOutcome(verifier.getSnapshot()),
-        outcome -> "the outcome is " + outcome);
+    recordCheck("outcome", () -> requireOutcome(verifier), outcome -> "the outcome is " + outcome);
     TranscriptReport transcript =
         recordCheck(
             "result",
@@ -212,7 +212,11 @@ public final class BoardVerifier {
     return longestLog;
   }
 
-  private Outcome requireOutcome(ElectionSnapshot snapshot) {
+  private Outcome requireOutcome(PrefixVerifier verifier) {
+    ElectionSnapshot snapshot = verifier.getSnapshot();
+    if (snapshot.getOutcome().isEmpty()) {
+      unfinishedMisconduct = verifier.listUnfinishedMisconduct();
+    }
     return snapshot
         .getOutcome()
         .orElseThrow(

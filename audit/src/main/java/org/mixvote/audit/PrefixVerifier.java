@@ -25,6 +25,7 @@ import org.mixvote.election.state.cascade.Review;
 import org.mixvote.election.verification.BatchChecker;
 import org.mixvote.election.verification.CascadeVerifier;
 import org.mixvote.election.verification.FaultyEntryException;
+import org.mixvote.election.verification.Misconduct;
 import org.mixvote.election.verification.TranscriptReport;
 import org.mixvote.election.verification.TranscriptVerifier;
 import org.mixvote.tlog.LogIdentity;
@@ -132,6 +133,10 @@ final class PrefixVerifier {
 
   TranscriptReport verifyResult(ElectionSnapshot snapshot) {
     return verifier.verifyOutcome(snapshot);
+  }
+
+  List<Misconduct> listUnfinishedMisconduct() {
+    return verifier.listUnfinishedMisconduct(getSnapshot());
   }
 
   /**

@@ -41,6 +41,25 @@ final class FalseProofSamples {
             List.of(
                 Sample.of("unfinished", SampleElection::finishDecryption, "audit.unfinished"),
                 Sample.of(
+                    "unfinished-with-false-shuffle",
+                    run -> {
+                      ValidSamples.removeCheatingDealer(run);
+                      run.finishCasting();
+                      run.trustees.acquireLease(ofMixer(0));
+                      run.driver.postMessage(
+                          ofMixer(0), run.trustees.createShuffle(ProvingTrustees::dropFirstBallot));
+                    },
+                    "audit.unfinished",
+                    "mixer 3, check=dkg.share",
+                    "mixer 0, check=ccpos.opening"),
+                Sample.of(
+                    "unfinished-with-false-decryption",
+                    ValidSamples::cheatInDecryption,
+                    "audit.unfinished",
+                    "mixer 1, check=share.proof",
+                    "replica 3, check=plaintexts.aggregate",
+                    "replica 3, check=result.tally"),
+                Sample.of(
                     "wrong-result",
                     run -> run.finishElection(FALSE_TALLY),
                     "result.tally: [replica 0, replica 1, replica 2] certified",

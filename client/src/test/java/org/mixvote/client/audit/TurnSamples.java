@@ -8,6 +8,7 @@ import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
+import org.mixvote.crypto.elgamal.CiphertextList;
 import org.mixvote.election.entry.Logged;
 import org.mixvote.election.entry.OverdueMessage;
 import org.mixvote.election.entry.ReadyMessage;
@@ -118,6 +119,24 @@ final class TurnSamples {
    * Both later steps are voided and then repeated honestly. Only mixer 2's proof can be judged.
    */
   static void runVoidedSteps(SampleElection run) {
+    List<Review<ShuffleMessage>> reviews = postVoidableSteps(run, ProvingTrustees::dropFirstBallot);
+    run.driver.decideReview(reviews.getLast(), true);
+    voidAndRepeatSteps(run, reviews);
+  }
+
+  /** Replica 2 accepts the shuffle of a malformed input, and replica 3 rejects a valid one. */
+  static void judgeVoidedSteps(SampleElection run) {
+    List<Review<ShuffleMessage>> reviews = postVoidableSteps(run, UnaryOperator.identity());
+    Optional<String> failedCheck = Optional.of("test.check");
+    run.driver.postMessage(ofReplica(1), reviews.get(1).createVerdict(failedCheck));
+    run.driver.postMessage(ofReplica(2), reviews.get(1).createVerdict(Optional.empty()));
+    run.driver.postMessage(ofReplica(1), reviews.get(2).createVerdict(Optional.empty()));
+    run.driver.postMessage(ofReplica(3), reviews.get(2).createVerdict(failedCheck));
+    voidAndRepeatSteps(run, reviews);
+  }
+
+  private static List<Review<ShuffleMessage>> postVoidableSteps(
+      SampleElection run, UnaryOperator<CiphertextList> lastSubstitution) {
     run.finishCasting();
     IntStream.range(0, 3).forEach(index -> run.trustees.acquireLease(ofMixer(index)));
     ShuffleMessage valid = run.trustees.createShuffle(UnaryOperator.identity());
@@ -133,10 +152,11 @@ final class TurnSamples {
         ofMixer(1),
         new ShuffleMessage(
             1, malformed.reference().id(), valid.output(), valid.reply(), valid.proof()));
-    run.driver.postMessage(
-        ofMixer(2), run.trustees.createShuffle(ProvingTrustees::dropFirstBallot));
-    List<Review<ShuffleMessage>> reviews = run.driver.getCascade().getShuffles();
-    run.driver.decideReview(reviews.getLast(), true);
+    run.driver.postMessage(ofMixer(2), run.trustees.createShuffle(lastSubstitution));
+    return run.driver.getCascade().getShuffles();
+  }
+
+  private static void voidAndRepeatSteps(SampleElection run, List<Review<ShuffleMessage>> reviews) {
     run.driver.decideReview(reviews.getFirst(), false);
     for (int count = 0; count < 2; count++) {
       run.trustees.decideShuffle(run.trustees.createShuffle(UnaryOperator.identity()), true);

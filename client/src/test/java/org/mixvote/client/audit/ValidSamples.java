@@ -70,7 +70,15 @@ final class ValidSamples {
             "voided-steps",
             TurnSamples::runVoidedSteps,
             "mixer 0: shuffle.encoding",
-            "mixer 2: ccpos.opening"),
+            "mixer 2: ccpos.opening",
+            "replica 0: verdict.false",
+            "replica 1: verdict.false"),
+        Sample.ofStart(
+            "verdicts-on-voided-steps",
+            TurnSamples::judgeVoidedSteps,
+            "mixer 0: shuffle.encoding",
+            "replica 2: verdict.false",
+            "replica 3: verdict.false"),
         Sample.ofStart("waived-and-late-turns", TurnSamples::runWaivedAndLateTurns)
             .withSettings(TurnSamples::applyDefaults),
         Sample.of("suspension-timeout", RuleSamples::expireSuspension),
@@ -151,6 +159,11 @@ final class ValidSamples {
   }
 
   private static void runCheatingDecryption(SampleElection run) {
+    cheatInDecryption(run);
+    run.trustees.certifyTally(TALLY);
+  }
+
+  static void cheatInDecryption(SampleElection run) {
     ProvingTrustees trustees = run.trustees;
     run.finishCascade();
     trustees.postShare(ofMixer(1), run.driver.getCascade().getInput().getHash());
@@ -164,7 +177,6 @@ final class ValidSamples {
     run.driver.postMessage(
         ofReplica(3),
         new ResultMessage(trustees.getSealedListHash(), FalseProofSamples.FALSE_TALLY));
-    trustees.certifyTally(TALLY);
   }
 
   /** Nobody answers the last two claims, of which only replica 3's is false. */

@@ -22,7 +22,7 @@ final class ResultVerifier {
   /** Returns the invalid entries after the seal, or throws if the certified result is unproven. */
   static List<Misconduct> verifyResults(
       ElectionSnapshot snapshot, Tally certifiedTally, DecryptionVerifier.Report decryption) {
-    List<Misconduct> misconduct = new ArrayList<>(decryption.misconduct());
+    List<Misconduct> misconduct = listMisconduct(snapshot, decryption);
     if (decryption.tally().isEmpty()) {
       throw createFailure(
           snapshot,
@@ -31,20 +31,31 @@ final class ResultVerifier {
           misconduct);
     }
     Tally provenTally = decryption.tally().get();
-    for (Logged<ResultMessage> result : snapshot.count().results()) {
-      Tally postedTally = result.message().tally();
-      if (!postedTally.equals(provenTally)) {
-        String differences = describeDifferences(snapshot.manifest(), postedTally, provenTally);
-        misconduct.add(
-            Misconduct.of(result, new VerificationException("result.tally", differences)));
-      }
-    }
     if (!certifiedTally.equals(provenTally)) {
       throw createFailure(
           snapshot,
           "result.tally",
           describeDifferences(snapshot.manifest(), certifiedTally, provenTally),
           misconduct);
+    }
+    return misconduct;
+  }
+
+  /** Returns the invalid entries after the seal. Totals are judged once every shard is proven. */
+  static List<Misconduct> listMisconduct(
+      ElectionSnapshot snapshot, DecryptionVerifier.Report decryption) {
+    List<Misconduct> misconduct = new ArrayList<>(decryption.misconduct());
+    for (Logged<ResultMessage> result : snapshot.count().results()) {
+      Tally postedTally = result.message().tally();
+      decryption
+          .tally()
+          .filter(provenTally -> !provenTally.equals(postedTally))
+          .map(provenTally -> describeDifferences(snapshot.manifest(), postedTally, provenTally))
+          .ifPresent(
+              differences ->
+                  misconduct.add(
+                      Misconduct.of(
+                          result, new VerificationException("result.tally", differences))));
     }
     return misconduct;
   }

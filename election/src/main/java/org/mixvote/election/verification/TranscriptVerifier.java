@@ -3,13 +3,13 @@ package org.mixvote.election.verification;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Optional;
 import java.util.stream.Stream;
 import org.mixvote.common.Hash;
 import org.mixvote.common.VerificationException;
 import org.mixvote.crypto.elgamal.CiphertextList;
 import org.mixvote.crypto.records.IndexRange;
 import org.mixvote.crypto.records.RecordSource;
-import org.mixvote.election.entry.Logged;
 import org.mixvote.election.entry.ShuffleMessage;
 import org.mixvote.election.manifest.Manifest;
 import org.mixvote.election.participant.TrusteeId;
@@ -114,18 +114,7 @@ public final class TranscriptVerifier {
           "the log ends after %s entries in the phase %s, without an outcome"
               .formatted(snapshot.logSize(), snapshot.getPhase()));
     }
-    List<Misconduct> misconduct = new ArrayList<>(Misconduct.listInvalidDeals(snapshot));
-    for (Review<?> review : listReviews(snapshot).toList()) {
-      ReviewFinding finding = checkReview(snapshot, cascadeChecker, review);
-      finding.requireAgreement();
-      finding.listMisconduct().forEach(misconduct::add);
-    }
-    for (Logged<ShuffleMessage> voided :
-        snapshot.cascade().map(Cascade::getVoidedShuffles).orElse(List.of())) {
-      cascadeChecker
-          .checkVoidedShuffle(snapshot, voided)
-          .ifPresent(defect -> misconduct.add(Misconduct.of(voided, defect)));
-    }
+    List<Misconduct> misconduct = new ArrayList<>(listMisconductBeforeSeal(snapshot));
     snapshot.getTally().ifPresent(tally -> misconduct.addAll(verifyResult(snapshot, tally)));
     List<TrusteeId> acceptedShuffles =
         snapshot.cascade().stream()
@@ -140,12 +129,57 @@ public final class TranscriptVerifier {
    * Returns the invalid entries after the seal.
    */
   private List<Misconduct> verifyResult(ElectionSnapshot snapshot, Tally certifiedTally) {
+    return ResultVerifier.verifyResults(snapshot, certifiedTally, checkDecryption(snapshot));
+  }
+
+  /** Returns the false entries of a log without an outcome, in log order. */
+  public List<Misconduct> listUnfinishedMisconduct(ElectionSnapshot snapshot) {
+    List<Misconduct> misconduct = new ArrayList<>(listMisconductBeforeSeal(snapshot));
+    if (!snapshot.count().shares().isEmpty()) {
+      misconduct.addAll(ResultVerifier.listMisconduct(snapshot, checkDecryption(snapshot)));
+    }
+    return Misconduct.sortByLogIndex(misconduct);
+  }
+
+  /** Also requires {@code verdict.disagreement}. */
+  private List<Misconduct> listMisconductBeforeSeal(ElectionSnapshot snapshot) {
+    List<Misconduct> misconduct = new ArrayList<>(Misconduct.listInvalidDeals(snapshot));
+    for (Review<?> review : listReviews(snapshot).toList()) {
+      ReviewFinding finding = checkReview(snapshot, cascadeChecker, review);
+      finding.requireAgreement();
+      finding.listMisconduct().forEach(misconduct::add);
+    }
+    for (Review<ShuffleMessage> voided :
+        snapshot.cascade().map(Cascade::getVoidedReviews).orElse(List.of())) {
+      checkVoidedReview(snapshot, voided).forEach(misconduct::add);
+    }
+    return misconduct;
+  }
+
+  /**
+   * An input that does not decode makes an accepting verdict false, but is not the author's fault.
+   */
+  private Stream<Misconduct> checkVoidedReview(
+      ElectionSnapshot snapshot, Review<ShuffleMessage> review) {
+    Optional<VerificationException> inputDefect =
+        review.verdicts().isEmpty()
+            ? Optional.empty()
+            : Defects.findDefect(
+                CascadeVerifier.SHUFFLE_ENCODING_CHECK,
+                () -> cascadeChecker.getList(snapshot, review.getMessage().inputHash()));
+    return inputDefect.isPresent()
+        ? new ReviewFinding(review, inputDefect)
+            .listMisconduct()
+            .filter(finding -> finding.logIndex() != review.entry().logIndex())
+        : new ReviewFinding(review, cascadeChecker.checkVoidedShuffle(snapshot, review.entry()))
+            .listMisconduct();
+  }
+
+  private DecryptionVerifier.Report checkDecryption(ElectionSnapshot snapshot) {
     verifyChain(snapshot);
     CiphertextList sealedList =
         cascadeChecker.getList(snapshot, snapshot.getSealedListHash().orElseThrow());
-    DecryptionVerifier.Report decryption =
-        new DecryptionVerifier(snapshot, blobs, sealedList).checkEntries(snapshot);
-    return ResultVerifier.verifyResults(snapshot, certifiedTally, decryption);
+    return new DecryptionVerifier(snapshot, blobs, sealedList).checkEntries(snapshot);
   }
 
   private static ReviewFinding checkReview(

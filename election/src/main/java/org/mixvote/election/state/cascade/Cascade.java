@@ -100,6 +100,11 @@ public final class Cascade {
     return chain.voidedShuffles();
   }
 
+  /** Returns the voided shuffles with the verdicts that were logged before they were voided. */
+  public List<Review<ShuffleMessage>> getVoidedReviews() {
+    return chain.voidedReviews();
+  }
+
   public List<Review<ShuffleMessage>> getAcceptedShuffles() {
     return getShuffles().stream().filter(Review::isAccepted).toList();
   }

@@ -22,11 +22,15 @@ import org.mixvote.election.state.collection.ImmutableCollections;
  * The logged shuffles and their verdicts. Both lists are in log order.
  *
  * @param reviews at most one for each trustee; the undecided ones are last
- * @param voidedShuffles those that were undecided when an earlier one was rejected
+ * @param voidedReviews those that were undecided when an earlier one was rejected
  */
 record ShuffleChain(
-    List<Review<ShuffleMessage>> reviews, List<Logged<ShuffleMessage>> voidedShuffles) {
+    List<Review<ShuffleMessage>> reviews, List<Review<ShuffleMessage>> voidedReviews) {
   static final ShuffleChain EMPTY = new ShuffleChain(List.of(), List.of());
+
+  List<Logged<ShuffleMessage>> voidedShuffles() {
+    return voidedReviews.stream().map(Review::entry).toList();
+  }
 
   Optional<Review<ShuffleMessage>> findShuffle(TrusteeId trustee) {
     return reviews.stream().filter(review -> review.getAuthor().equals(trustee)).findFirst();
@@ -53,7 +57,7 @@ record ShuffleChain(
   }
 
   ShuffleChain withShuffle(Logged<ShuffleMessage> shuffle) {
-    for (Logged<ShuffleMessage> voided : voidedShuffles) {
+    for (Logged<ShuffleMessage> voided : voidedShuffles()) {
       rejectIf(
           voided.author().equals(shuffle.author())
               && isEquivocation(voided.message(), shuffle.message()),
@@ -64,14 +68,14 @@ record ShuffleChain(
     return new ShuffleChain(
         ImmutableCollections.appendElement(
             reviews, Review.createPending(VerdictSubject.SHUFFLE, shuffle)),
-        voidedShuffles);
+        voidedReviews);
   }
 
   ShuffleChain withVerdict(Logged<VerdictMessage> verdict, Manifest manifest) {
     TrusteeId author = verdict.message().trustee();
     Hash entryHash = verdict.message().entryHash();
     rejectIf(
-        voidedShuffles.stream().anyMatch(voided -> voided.entryHash().equals(entryHash)),
+        voidedShuffles().stream().anyMatch(voided -> voided.entryHash().equals(entryHash)),
         OBSOLETE,
         () -> "shuffle " + entryHash + " is voided");
     Optional<Review<ShuffleMessage>> target = findShuffle(author);
@@ -84,7 +88,7 @@ record ShuffleChain(
             reviews.stream()
                 .map(review -> review.getAuthor().equals(author) ? judged : review)
                 .toList(),
-            voidedShuffles)
+            voidedReviews)
         .decideInOrder(manifest);
   }
 
@@ -97,11 +101,11 @@ record ShuffleChain(
 
   private ShuffleChain decideInOrder(Manifest manifest) {
     List<Review<ShuffleMessage>> remaining = new ArrayList<>();
-    List<Logged<ShuffleMessage>> voided = new ArrayList<>(voidedShuffles);
+    List<Review<ShuffleMessage>> voided = new ArrayList<>(voidedReviews);
     ReviewStatus inputStatus = ReviewStatus.ACCEPTED;
     for (Review<ShuffleMessage> review : reviews) {
       if (inputStatus == ReviewStatus.REJECTED) {
-        voided.add(review.entry());
+        voided.add(review);
       } else if (inputStatus == ReviewStatus.ACCEPTED && review.isPending()) {
         remaining.add(review.applyVerdicts(manifest));
         inputStatus = remaining.getLast().status();
