@@ -215,12 +215,14 @@ class DataDirectoryTest {
   void damagedPinnedFileIsNotBackedUp() throws IOException {
     TestElection other = new TestElection(4, 1, 11);
     files.initializeNode(REPLICA, data, "").assertSuccess();
+    Files.delete(data.resolve("pinned/roll.bin"));
     other.getRoll().write(data.resolve("pinned/roll.bin"));
     runCommand("backup --data-directory ? --output-directory ?", data, backup)
         .assertFailure(1, "is not the roll");
 
     Path mixerData = directory.resolve("mixer-data");
     files.initializeNode(MIXER, mixerData, "").assertSuccess();
+    Files.delete(mixerData.resolve("pinned/manifest.json"));
     other.getManifest().write(mixerData.resolve("pinned/manifest.json"));
     runCommand("backup --data-directory ? --output-directory ?", mixerData, backup)
         .assertFailure(1, "manifest.election_id");
