@@ -1,15 +1,15 @@
 # Five scenarios that had failed on 4 cores
 
 **Found by** the scenario suite, one run each, and [recorded](version-2-runs.md) without a diagnosis. They were repeated unchanged, each pinned to 4 cores
-of a shared VM, once before and at most once after the fixes for [rejected entries](deferred-entries.md), [timeouts](stale-fsync-estimate.md) and [handshakes](handshake-bytes.md).
+of a shared VM, once before and once after the fixes for [rejected entries](deferred-entries.md), [timeouts](stale-fsync-estimate.md) and [handshakes](handshake-bytes.md).
 
 | Scenario | Before | After |
 | --- | --- | --- |
 | `replicas-flood-tiny-entries` | passed; longest gap between receipts 2.6 s | passed; 0.9 s |
 | `replicas-flood-ballots-and-votes` | passed; 2.7 s | passed; 0.7 s |
 | `replica-old-and-empty-disks` | passed | passed |
-| `replica-full-and-corrupted-disks` | passed | not run |
-| `replica-killed-with-backlog` | passed; the kill fired | not run |
+| `replica-full-and-corrupted-disks` | passed | passed |
+| `replica-killed-with-backlog` | passed; the kill fired | passed |
 
 No failure was reproduced, so none is fixed. The VM was less busy in the later runs, so the shorter gaps need not come from the fixes.
 
