@@ -10,6 +10,7 @@
   a warning. `DamagedText` encodes a run of characters back and tests it as UTF-8, and knows the form of error values. Unused columns that
   look like parts of an address are reported. The same mistake dropped the locality after `19341 Exton Road`.
 - **Failed.** Taking one or two letters after a unit's word would have made `12 Stock Rd` a unit. Any valid UTF-8 sequence is too wide: `JOSÉ’S` has one.
+  A second tester found that the first fix still rejected `Měšťan`, `Pavlidenko` and `See Street`, and dropped an incomplete mailing `street` without a warning.
 - **Cost.** New warnings and rejections for such rows. A surname that starts with the first name changes the voter's tag: see
   [rebuilding](registrar-rebuild.md).
 - **Test.** `EnvelopeTest`.

@@ -9,6 +9,9 @@
   rejected. A row with an unusual cell count passes only if no shift fits the columns' values as well. A header in another order stops the import.
 - **Not chosen.** Rejecting every unusual count refuses exports that omit empty cells at the end. Rejecting every cell with line breaks and
   separators refuses `12, rue Haute, Lyon`, so one such line inside an address cell stays a warning.
-- **Failed.** The first comparison passed 9 of 150 damaged rows, whose missing cell was the last one with a value.
-- **Cost.** A lone short row whose cells would fit either way is now rejected.
+- **Failed.** The first comparison passed 9 of 150 damaged rows, whose missing cell was the last one with a value. A second tester then
+  had clean lists rejected: known values misled in a list sorted by city, and a row's own last line was taken for another row. Lists that
+  commonly omit or add empty cells are now compared by letters and digits only, and their full rows are checked for a split cell too.
+- **Cost.** A lone short row whose cells would fit either way is now rejected. In a list that omits empty cells, a shift between columns
+  of the same shape, such as two of words, is not detected.
 - **Test.** `RowStructureTest`.

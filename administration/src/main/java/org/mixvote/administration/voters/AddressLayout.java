@@ -148,13 +148,15 @@ final class AddressLayout {
 
   /** "19341 Exton Road" is a street, although it has the postal code and the city. */
   private boolean hasLocalityLine(String code, String city) {
+    String streetLine =
+        lines.stream()
+            .filter(line -> !AddressSupplements.isSupplement(line))
+            .findFirst()
+            .orElse("");
+    boolean startsWithHouseNumber =
+        streetLine.startsWith(code + " ") && !streetLine.equalsIgnoreCase(code + " " + city);
     return lines.stream()
-        .skip(
-            !lines.isEmpty()
-                    && lines.getFirst().startsWith(code + " ")
-                    && !lines.getFirst().equalsIgnoreCase(code + " " + city)
-                ? 1
-                : 0)
+        .filter(line -> !(startsWithHouseNumber && line.equals(streetLine)))
         .anyMatch(line -> containsWords(line, code) && containsWords(line, city));
   }
 

@@ -50,7 +50,7 @@ final class AddressParts {
     }
     AddressParts residence = new AddressParts(columns, row, false);
     if (mailing.hasStreetOrLines()
-        ? !mailing.lines.equals(residence.lines)
+        ? !mailing.formatText().equals(residence.formatText())
         : mailing.hasLocality() && !mailing.foldLocality().equals(residence.foldLocality())) {
       warningListener.accept(
           "the mailing address \"%s\" is incomplete, so the residence is printed"
@@ -70,7 +70,7 @@ final class AddressParts {
 
   /** Returns whether some line is more than an apartment, a floor or a recipient. */
   boolean hasStreet() {
-    return streamLines().anyMatch(line -> !AddressSupplements.isSupplement(line));
+    return streamMainSegments().findAny().isPresent();
   }
 
   private boolean hasStreetOrLines() {
@@ -84,7 +84,11 @@ final class AddressParts {
     }
     if (countSegments() == 1
         && !AddressSupplements.hasPostalCode(formatText())
-        && columns.hasField(FieldName.of(VoterField.CITY))
+        && (columns.hasField(FieldName.of(VoterField.CITY))
+            || columns
+                .readUncheckedCells(row, VoterField.ADDRESS_LINES, /* isMailing= */ false)
+                .stream()
+                .anyMatch(cell -> cell.contains(",")))
         && !columns.hasField(getName(VoterField.CITY))) {
       return Optional.of("has no postal code or city");
     }
@@ -106,10 +110,19 @@ final class AddressParts {
     return Spelling.foldKey(readPart(VoterField.POSTAL_CODE) + readPart(VoterField.CITY));
   }
 
-  /** Counts the lines, their parts between commas, and the locality. */
+  /** Counts the main segments and the locality. */
   private long countSegments() {
-    return streamLines().mapToLong(line -> line.split(",", -1).length).sum()
-        + (hasLocality() ? 1 : 0);
+    return streamMainSegments().count() + (hasLocality() ? 1 : 0);
+  }
+
+  /** Returns the lines' parts between commas, except supplements and placeholders. */
+  private Stream<String> streamMainSegments() {
+    return streamLines()
+        .flatMap(line -> Stream.of(line.split(",", -1)))
+        .filter(
+            segment ->
+                !AddressSupplements.isSupplement(segment.strip())
+                    && !Placeholders.isPlaceholder(VoterField.ADDRESS, segment));
   }
 
   private Stream<String> streamLines() {

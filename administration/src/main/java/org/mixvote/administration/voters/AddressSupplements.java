@@ -11,14 +11,14 @@ final class AddressSupplements {
           """
           (?:\\b(?:apt|apartment|app|appt|appartement|unit|suite|ste|flat|floor|fl|room|rm|lot|space|spc|trlr|bldg|building
                   |whg|wohnung|top|stock|b[aâ]t|b[aâ]timent|[eé]tage)(?:[.:\\s\\#]+(?:n[or]\\.?\\s*)?|(?=\\d))|\\#\\s*)
-            (?:\\p{L}?-?\\d[\\w/-]*|\\p{L})\\b
+            (?:\\p{L}{0,2}-?\\d[\\w/-]*|\\p{L})\\b
           |\\b\\d+(?:\\.|st|nd|rd|th|e|er|[eè]me)?\\s*(?:floor|fl|og|stock|[eé]tage)\\b
           """,
           FLAGS);
   private static final Pattern REMAINDER =
       Pattern.compile(
           """
-          \\W*(?:(?:n[or]\\W*)?\\p{L}?\\d[\\d/-]*\\p{L}?|rear|front|upper|lower|basement|links|rechts|hinterhaus)?\\W*
+          \\W*(?:(?:n[or]\\W*)?\\p{L}?\\d[\\d/-]*\\p{L}?|north|south|east|west|left|right|rear|front|upper|lower|basement|links|rechts|hinterhaus)?\\W*
           |(?:c/o|care\\sof|attn|chez|z\\.\\s?hd?\\.|p\\.\\s?a\\.)[^\\d,]*
           """,
           FLAGS);

@@ -44,6 +44,11 @@ final class ColumnProfile {
     return shapeCounts[columnIndex][computeShape(cell)] > rareShapeCount ? 1 : 0;
   }
 
+  /** Like {@link #scoreCell}, but a known value counts no more than a similar one. */
+  int scoreShape(String cell, int columnIndex) {
+    return Math.min(1, scoreCell(cell, columnIndex));
+  }
+
   boolean isAlwaysFilled(int columnIndex) {
     return !values.get(columnIndex).contains("");
   }

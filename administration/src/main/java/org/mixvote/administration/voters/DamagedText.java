@@ -35,10 +35,12 @@ final class DamagedText {
           Pattern.COMMENTS);
 
   /**
-   * Real text that is valid UTF-8 in a legacy charset, as in "UMEÅ–VASA", "PĂŞUNE" and "Café »".
+   * Real text that is valid UTF-8 in a legacy charset, as in "UMEÅ–VASA", "PĂŞUNE", "Měšťan" and
+   * "Café »".
    */
   private static final Pattern AMBIGUOUS_RUN =
-      Pattern.compile("[ÄÅ][’”“–\\u00a0]|[ÂĂÄ][ŞŤŠŽ]|.\\u00a0»");
+      Pattern.compile(
+          "[ÄÅ][’”“–\\u00a0]|.\\u00a0»|\\p{Ll}+|(?:[ÂĂÄ][ŞŢŤŠŽ]|[ŞŢ])+[ÂĂÄ]?|[ĚÍÁÉÝÚŮ][ŠŽŤ]+[ÍÁĚ]?");
 
   /** Remains of UTF-8 in DOS and Mac charsets, of an "à" without its padding, and of HTML. */
   private static final Pattern OTHER_DAMAGE =

@@ -6,6 +6,7 @@ import org.mixvote.administration.input.CsvReader;
 
 /** Tells a cell with line breaks from rows that two stray quotes have joined into one. */
 final class EnclosedRows {
+  private static final int ADDRESS_PART_COUNT = 3;
   private static final Pattern DIGITS = Pattern.compile("\\p{N}+");
   private static final Pattern LETTERS = Pattern.compile("\\p{L}+");
 
@@ -23,7 +24,7 @@ final class EnclosedRows {
     separator = Pattern.compile(Pattern.quote(String.valueOf(header.separator())));
   }
 
-  /** An address can have one line that looks like a row, as "12, rue Haute, Lyon" does. */
+  /** A line of an address can look like a row, as "12, rue Haute, Lyon" does. */
   boolean isCertain(CsvReader.Row row) {
     if (row.lines().size() == 1) {
       return false;
@@ -33,7 +34,10 @@ final class EnclosedRows {
         listRowLikeLines(row).stream()
             .filter(cells -> cells.size() == header.cellCount() || cells.size() == firstCellCount)
             .count();
-    return rowCount > (hasMultilineAddress(row) ? 1 : 0);
+    if (rowCount == 0 || !hasMultilineAddress(row) || hasLoneQuotes(row)) {
+      return rowCount > 0;
+    }
+    return rowCount > 1 && header.cellCount() > ADDRESS_PART_COUNT;
   }
 
   boolean isPossible(CsvReader.Row row) {
@@ -48,20 +52,36 @@ final class EnclosedRows {
   /** Returns the cells of the later lines that have enough of them, and an id like the row's. */
   private List<List<String>> listRowLikeLines(CsvReader.Row row) {
     List<String> firstCells = splitLine(row.lines().getFirst());
+    if (firstCells.size() < minimumCellCount) {
+      return List.of();
+    }
     boolean isIdEnclosed =
         row.cells().stream().limit(idIndex + 1L).anyMatch(cell -> cell.contains("\n"));
-    String idShape =
-        formatShape(
-            isIdEnclosed && idIndex < firstCells.size()
-                ? firstCells.get(idIndex)
-                : row.getCell(idIndex));
+    String idShape = formatShape(isIdEnclosed ? firstCells.get(idIndex) : row.getCell(idIndex));
     return row.lines().stream()
         .skip(1)
         .map(this::splitLine)
         .filter(
             cells ->
                 cells.size() >= minimumCellCount && formatShape(cells.get(idIndex)).equals(idShape))
+        .filter(cells -> !hasDigitInName(cells) || hasDigitInName(firstCells))
         .toList();
+  }
+
+  private boolean hasDigitInName(List<String> cells) {
+    return columns.readNameCells(new CsvReader.Row(0, List.of(), cells, false)).stream()
+        .anyMatch(DIGITS.asPredicate());
+  }
+
+  /** Two ditto marks give a cell that starts and ends at a boundary between cells. */
+  private boolean hasLoneQuotes(CsvReader.Row row) {
+    String boundary = String.valueOf(header.separator());
+    return row.cells().stream()
+        .anyMatch(
+            cell ->
+                cell.contains("\n")
+                    && cell.endsWith(boundary)
+                    && (cell.startsWith("\n") || cell.startsWith(boundary)));
   }
 
   private boolean hasMultilineAddress(CsvReader.Row row) {

@@ -31,7 +31,8 @@ public record FieldName(VoterField field, boolean isMailing) {
     String key = Spelling.foldKey(header);
     Matcher prefix = ADDRESS_PREFIX.matcher(key);
     if (!prefix.lookingAt()) {
-      return findField(key).map(FieldName::of);
+      // Without a prefix, "Add 1" may be an additional field.
+      return key.matches("add\\d") ? Optional.empty() : findField(key).map(FieldName::of);
     }
     // "Mail address" and "Mailadresse" usually hold e-mail addresses.
     return findField(key.substring(prefix.end()))

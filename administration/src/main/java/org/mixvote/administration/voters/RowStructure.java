@@ -24,7 +24,9 @@ final class RowStructure {
   private final int minimumCellCount;
   private final int usualCellCount;
   private final boolean omitsEmptyCells;
+  private final boolean addsEmptyCells;
   private final ColumnProfile profile;
+  private final ColumnProfile shortRowProfile;
 
   /** {@code sample} has the list's first rows. */
   RowStructure(VoterColumns columns, int minimumCellCount, List<CsvReader.Row> sample) {
@@ -40,11 +42,30 @@ final class RowStructure {
     profile =
         new ColumnProfile(
             rows.stream().filter(this::hasUsualCellCount).toList(), header.names().size());
-    long trimmedRowCount =
+    List<CsvReader.Row> shortRows =
         rows.stream()
-            .filter(row -> row.cells().size() < usualCellCount && !canBeShifted(row, 1))
-            .count();
-    omitsEmptyCells = trimmedRowCount > Math.max(1, rows.size() / 100);
+            .filter(row -> row.cells().size() < header.names().size())
+            .filter(
+                row ->
+                    row.cells().size() >= usualCellCount
+                        || !(lacksLastValue(row) || canBeShifted(row, true)))
+            .toList();
+    boolean keepsEmptyCells =
+        rows.stream()
+            .anyMatch(
+                row ->
+                    row.cells().size() == header.cellCount()
+                        && row.getCell(header.cellCount() - 1).isEmpty());
+    omitsEmptyCells = shortRows.size() > Math.max(1, keepsEmptyCells ? rows.size() / 100 : 0);
+    addsEmptyCells =
+        rows.stream()
+                .filter(
+                    row ->
+                        row.cells().size() > Math.max(usualCellCount, header.cellCount())
+                            && !canBeShifted(row, false))
+                .count()
+            > 1;
+    shortRowProfile = new ColumnProfile(shortRows, header.names().size());
   }
 
   /** Describes why the cells of {@code row} cannot be matched to the columns. */
@@ -95,8 +116,12 @@ final class RowStructure {
 
   private Optional<String> findShiftError(CsvReader.Row row) {
     int cellCount = row.cells().size();
+    if (omitsEmptyCells && hasSplitCell(row)) {
+      return Optional.of("has values in the wrong columns; check for an unquoted separator");
+    }
+    boolean isCommon = cellCount < usualCellCount ? omitsEmptyCells : addsEmptyCells;
     if (hasUsualCellCount(row)
-        || !canBeShifted(row, cellCount < usualCellCount && omitsEmptyCells ? 1 : 0)) {
+        || !((!isCommon && lacksLastValue(row)) || canBeShifted(row, isCommon))) {
       return Optional.empty();
     }
     return Optional.of(
@@ -116,33 +141,79 @@ final class RowStructure {
         || (header.isPresent() && cellCount > usualCellCount && cellCount <= header.cellCount());
   }
 
-  /** Tests whether moving the cells from some used column on gains {@code requiredGain} in fit. */
-  private boolean canBeShifted(CsvReader.Row row, int requiredGain) {
+  /** Where empty cells are omitted, a split cell shows only in the values, never in the count. */
+  private boolean hasSplitCell(CsvReader.Row row) {
+    if (countCellsWithValues(row) <= minimumCellCount) {
+      return false;
+    }
+    int shapeGain = 0;
+    int valueGain = 0;
+    for (int index = minimumCellCount - 1; index > 0; index--) {
+      String cell = row.getCell(index);
+      String nextCell = row.getCell(index + 1);
+      shapeGain +=
+          shortRowProfile.scoreShape(nextCell, index) - shortRowProfile.scoreShape(cell, index);
+      valueGain +=
+          shortRowProfile.scoreCell(nextCell, index) - shortRowProfile.scoreCell(cell, index);
+      if (!nextCell.isEmpty()
+          && (shapeGain > 1
+              || (valueGain > 0 && followsSpace(row, index) && !followsSpace(row, index + 1)))) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  /** A comma in prose is followed by a space, as in "Roy, Jr.". */
+  private boolean followsSpace(CsvReader.Row row, int index) {
+    return row.lines().getFirst().contains(header.separator() + " " + row.getCell(index));
+  }
+
+  private boolean lacksLastValue(CsvReader.Row row) {
+    return row.cells().size() < usualCellCount
+        && IntStream.range(countCellsWithValues(row), minimumCellCount)
+            .anyMatch(profile::isAlwaysFilled);
+  }
+
+  /** Counts the cells up to the last that is not empty. */
+  private int countCellsWithValues(CsvReader.Row row) {
+    int count = Math.min(row.cells().size(), header.names().size());
+    while (count > 0 && row.getCell(count - 1).isEmpty()) {
+      count--;
+    }
+    return count;
+  }
+
+  /**
+   * Tests whether the cells from some used column on fit other columns as well. If the row's cell
+   * count {@code isCommon} in the list, their shapes must fit better.
+   */
+  private boolean canBeShifted(CsvReader.Row row, boolean isCommon) {
     int excess = row.cells().size() - usualCellCount;
-    int endIndex = Math.min(row.cells().size(), header.names().size());
-    while (endIndex > 0 && row.getCell(endIndex - 1).isEmpty()) {
-      endIndex--;
-    }
-    if (IntStream.range(endIndex, minimumCellCount).anyMatch(profile::isAlwaysFilled)) {
-      return true;
-    }
     // An unquoted separator in the last used column spills into the next one.
     int lastStartIndex = excess > 0 ? minimumCellCount : minimumCellCount - 1;
     for (int shift = 1; shift <= Math.min(Math.abs(excess), MAXIMUM_SHIFT); shift++) {
       int gain = 0;
-      for (int index = endIndex - 1; index >= 0; index--) {
+      for (int index = countCellsWithValues(row) - 1; index >= 0; index--) {
         String cell = row.getCell(index);
         gain +=
             (excess > 0
-                    ? profile.scoreCell(row.getCell(index + shift), index)
-                    : profile.scoreCell(cell, index + shift))
-                - profile.scoreCell(cell, index);
-        if (index <= lastStartIndex && gain >= requiredGain) {
+                    ? scoreCell(row.getCell(index + shift), index, isCommon)
+                    : scoreCell(cell, index + shift, isCommon))
+                - scoreCell(cell, index, isCommon);
+        if (index <= lastStartIndex && gain >= (isCommon ? 1 : 0)) {
           return true;
         }
       }
     }
     return false;
+  }
+
+  private int scoreCell(String cell, int index, boolean usesOnlyShape) {
+    if (cell.isEmpty() && index < minimumCellCount && profile.isAlwaysFilled(index)) {
+      return 0;
+    }
+    return usesOnlyShape ? profile.scoreShape(cell, index) : profile.scoreCell(cell, index);
   }
 
   /** Returns the header's count if a quarter of {@code rows} have it, else the commonest count. */

@@ -39,6 +39,12 @@ class EnvelopeTest {
       Address;MAILADD1;MAILADD2                        | 1 Elm St;70 Oak Ave;Dover DE 19901   | 70 Oak Ave/Dover DE 19901 |
       Address;Mail address                             | 1 Elm St;ann@example.org             | 1 Elm St |
       Address;Mail address                             | 1 Elm St;70 Oak Ave                  | 1 Elm St | may be a part of the address
+      Street;City;Mailing street;Mailing city          | Weg 1;Sion;c/o Bob Roy;Bern          | Weg 1/Sion | is incomplete
+      Address;Mailing address                          | 1 Elm St;Same as above, Apt PH2 West | 1 Elm St | is incomplete
+      Address;City;Mailing address                     | 1 Elm St;Exton;PO Box 12, Suite 4    | PO Box 12, Suite 4 | has no postal code or city
+      Street;City                                      | See Street;Ryde                      | See Street/Ryde |
+      Address;Address 2;City;State;Zip                 | c/o Roy;19341 Exton Road;Exton;PA;19341 | c/o Roy/19341 Exton Road/Exton PA 19341 |
+      Address;ADD1                                     | 1 Elm St;x1                          | 1 Elm St |
       Address;Apartment                                | 1 Elm St;4                           | 1 Elm St | may be a part of the address
       Address;City                                     | Apt 4;Exton                          | Apt 4/Exton | has no street
       House number;Street;City;Address 2;Country       | 12;Elm St;Bend;#12;US                     | #12/12 Elm St/Bend/US |
@@ -122,6 +128,13 @@ class EnvelopeTest {
         "„Groß“",
         "Đặng Thị Ước",
         "Smith&Co",
+        "Měšťan",
+        "Píšť",
+        "MĚŠŤAN",
+        "CĂMĂŞĂ",
+        "Pavlidenko",
+        "DECEDENO",
+        "Ann Decede",
         "Ed Diederich"
       })
   void acceptsRealText(String text) throws IOException {

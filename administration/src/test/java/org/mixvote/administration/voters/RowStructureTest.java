@@ -119,6 +119,10 @@ class RowStructureTest {
         "\"Title~of the list\"~\"Voter~ID\";\"Full~name\";address;\"Phone~(home; work)\"~1;Ann;Way 1;~2;Bob;Way 2;",
         "id,name,address,\"phone~1,Ann,Way 1,~2,Bob,Way 2,5\"",
         "id,name,address~1,Ann,Way 1,~2,Bob,Way 2,",
+        "name,address,id~\"Ann~c/o Roy\",Way 1,1~Bob,Way 2,2",
+        "name,note,id,address~Ann,\"registered~2019, by letter\",1,Way 1~Bob,,2,Way 2",
+        "id,name,address,note~1,Ann,Way 1,\"Before:~2015, Old Road 4, Bern, BE\"~2,Bob,Way 2,",
+        "id,name,address~1,Ann,\"c/o Roy~12, Rose Court, Flat 3~45, High St, Leeds\"~2,Bob,Way 2",
         "id,name,address,,~1,Ann,Way 1~2,Bob,Way 2,,",
         "id,name,address,phone~1,Ann,Way 1~2,Bob,Way 2,555 0100",
         "id,name,address~1,Ann,\"Flat 2~12, rue Haute, Lyon\"~2,Bob,Way 2"
@@ -128,6 +132,44 @@ class RowStructureTest {
 
     assertThat(list.ids()).containsExactly("1", "2");
     assertThat(list.summary().rowCount()).isEqualTo(2);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {2, 200})
+  void acceptsASortedListThatOmitsAnEmptyBirthplace(int period) throws IOException {
+    StringBuilder text = new StringBuilder("id,name,street,city,birthplace");
+    for (int index = 0; index < 2000; index++) {
+      text.append(
+          "~%1$s,Ann,Way %1$s,%2$s%3$s"
+              .formatted(
+                  index, index < 1000 ? "Bern" : "Sion", index % period == 0 ? "" : ",Sion"));
+    }
+
+    assertThat(importText(text.toString()).ids()).hasSize(2000);
+  }
+
+  @Test
+  void acceptsAppendedRowsWithAnotherSeparator() throws IOException {
+    assertThat(
+            importText(
+                    "id,name,address,email~1,A,Way 1,a1@x.org~2,B,Way 2,~3,C,Way 3,,~4,D,Way 4,,~5,E,Way 5,e5@x.org,")
+                .ids())
+        .hasSize(5);
+  }
+
+  @Test
+  void rejectsASplitCellInAListThatOmitsEmptyCells() throws IOException {
+    ImportedList list =
+        importText(
+            "id,name,address,Status,note~1,Ann,Way 1,Active,new~2,Bob, Jr.,Way 2,Active~3,Eve,Way 3,Active~4,Max,Way 4,Active");
+
+    assertThat(list.ids()).containsExactly("1", "3", "4");
+    assertThat(
+            importText(
+                    "id,name,street,city,phone~1,A,Way 1,Bern~2,B,Way 2, Rear,Bern~3,C,Way 3,Bern")
+                .ids())
+        .containsExactly("1", "3");
+    assertThat(list.getFindings()).singleElement().asString().startsWith("line 3: rejected");
   }
 
   @Test
