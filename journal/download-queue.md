@@ -15,6 +15,9 @@ than an auditor's one attempt a second.
 **Fix.** Public downloads and segments wait in `PermitQueue`, whose networks take turns. A network keeps its permit for its next requests for 5 s, which is as
 long as a stalled reader can.
 
+**Regression.** A tester (model) paused a replica for 600 ms under 400 single requests a second. Every permit then waited 500 ms for a second
+request, so the queue never drained and 44% got 503. At most a quarter of the permits now wait; `PublicRequestTest.queueOfSingleRequestsDrains` shows it.
+
 A larger table was rejected: each permit can hold a response of 1 MiB. Clients without credentials cannot be told apart, so no rule gives an auditor
 more than its network's share.
 

@@ -125,6 +125,10 @@ public final class RequestLimit {
       revocableHolders.removeItem(exchange);
       endNanosByIdleHolder.put(exchange, System.nanoTime());
       queue.offerPermit(exchange.getClient(), this::tryContinueTurn);
+      // Most clients send no next request, and the other permits must drain the queue.
+      if (endNanosByIdleHolder.size() > maximumCount / 2) {
+        removeHolder(exchange);
+      }
     } else {
       removeHolder(exchange);
     }

@@ -13,15 +13,18 @@ import io.vertx.core.http.HttpServerOptions;
 import io.vertx.core.http.HttpVersion;
 import java.io.IOException;
 import java.net.Socket;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import javax.net.ssl.SSLSocket;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.condition.EnabledOnOs;
 import org.junit.jupiter.api.condition.OS;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 @EnabledOnOs(value = OS.LINUX, disabledReason = "other systems have one loopback address")
 @Timeout(120)
@@ -78,6 +81,44 @@ class PublicRequestTest {
 
     assertThat(requestHead(server.connectSocket("127.0.1.1"), "GET /blob"))
         .startsWith("HTTP/1.1 200");
+  }
+
+  /** If every permit waited 500 ms for a second request, most of the queue would time out. */
+  @Test
+  void queueOfSingleRequestsDrains() throws Exception {
+    CompletableFuture<Response> response = new CompletableFuture<>();
+    server.router.addGet("/tile", new RequestLimit("download", 2, 1).enableQueue(), _ -> response);
+    HttpServerOptions options = new HttpServerOptions().setHost("127.0.0.1").setPort(0);
+    server.listener =
+        HttpListener.start(server.vertx, options, server.router, ListenerLimits.PUBLIC).join();
+    List<Socket> sockets = new ArrayList<>();
+    for (int network = 1; network <= 250; network++) {
+      sockets.add(server.connectSocket("127.1." + network + ".1"));
+      sendRequest(sockets.getLast(), "GET /tile");
+    }
+
+    var _ = response.completeOnTimeout(Response.ofNoContent(), 500, TimeUnit.MILLISECONDS);
+
+    for (Socket socket : sockets) {
+      assertThat(TestListener.readHead(socket)).startsWith("HTTP/1.1 204");
+    }
+  }
+
+  @Test
+  @ExpectedToFail("a table without a queue refuses every network once its reserve is full")
+  void networksThatHoldTheReserveTooLeaveRoomForAnother() throws Exception {
+    server.router.addGet("/lookup", new RequestLimit("lookup", 2, 1), _ -> server.suspendRequest());
+    server.startListener(new HttpServerOptions());
+    for (int network = 1; network <= 4; network++) {
+      sendRequest(server.connectSocket("127.1." + network + ".1"), "GET /lookup");
+    }
+    server.suspendedRequests.acquire(4);
+    Socket voter = server.connectSocket("127.0.1.1");
+    sendRequest(voter, "GET /lookup");
+
+    var _ = server.suspendedResponse.completeOnTimeout(Response.ofNoContent(), 5, TimeUnit.SECONDS);
+
+    assertThat(TestListener.readHead(voter)).startsWith("HTTP/1.1 204");
   }
 
   @Test
