@@ -13,6 +13,10 @@ final class Candidate {
     VALID,
     /** Invalid, but on the issued roll that is being rebuilt. */
     UNCHECKED,
+    /**
+     * Likewise, with cells in the wrong columns. It may be a row that the filters would exclude.
+     */
+    MALFORMED,
     /** Excluded by a filter. The voter's only address line holds the filtered cells. */
     EXCLUDED
   }

@@ -234,7 +234,13 @@ final class RowValidator {
           new VoterParser.ParsedRow(
               rowParser.parseUnchecked(row, issuedVoter.get()),
               List.of(cause + "; the voter is on the issued roll, so proofread the envelope"));
-      return prepareCandidate(Candidate.Kind.UNCHECKED, unchecked, issuedVoter, lineNumber);
+      return prepareCandidate(
+          selected.structureError().isPresent()
+              ? Candidate.Kind.MALFORMED
+              : Candidate.Kind.UNCHECKED,
+          unchecked,
+          issuedVoter,
+          lineNumber);
     }
   }
 

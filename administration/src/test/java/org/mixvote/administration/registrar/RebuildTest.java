@@ -76,6 +76,19 @@ class RebuildTest {
   }
 
   @Test
+  void prefersAnInvalidRowToOneWithShiftedCells() throws IOException {
+    rebuildDirectory(
+        LIST.replace("104,Voter 104,", "104,Voter 104,Old Road, 1,,Moved,x\n104,Voter 104,"));
+
+    assertThat(
+            RegistrarDirectory.openVoters(directory.resolve("rebuilt"))
+                .readVoter(setup.findRollIndex("104"))
+                .voter()
+                .addressLines())
+        .containsExactly("HauptstraÃŸe 4");
+  }
+
+  @Test
   void keepsTwoVotersWhoseIdsAreNowOne() throws IOException {
     List<String> rows =
         TestSetup.listRows().stream()

@@ -38,6 +38,16 @@ class RowStructureTest {
   }
 
   @Test
+  void warnsOfAnAcceptedAddressThatMayEncloseARow() throws IOException {
+    ImportedList list = importText("id,name,address~1,Ann,\"Way 1~2,Bob,Way 2\"");
+
+    assertThat(list.ids()).containsExactly("1");
+    assertThat(list.getFindings())
+        .containsExactly(
+            "line 2: warning: a quoted cell extends to line 3 and may contain other voters' rows");
+  }
+
+  @Test
   void warnsOfEnclosedRowsWithOtherIdsInAnExcludedRow() throws IOException {
     assertThat(
             importText(
