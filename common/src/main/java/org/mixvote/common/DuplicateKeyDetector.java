@@ -13,7 +13,9 @@ public final class DuplicateKeyDetector {
   private static final long TIMEOUT_MILLIS = 60_000;
 
   private final SequencedSet<Hash> replacedNonces = new LinkedHashSet<>();
+  private final SequencedSet<Hash> seenNonces = new LinkedHashSet<>();
   private Optional<Hash> lastNonce = Optional.empty();
+  private long newestStartMillis;
   private long lastReturnMillis;
   private long returnCount;
 
@@ -29,6 +31,24 @@ public final class DuplicateKeyDetector {
       }
     }
     lastNonce = Optional.of(nonce);
+  }
+
+  /**
+   * Records a request that may have been delayed beyond its sender's death. It counts only if it
+   * was sent after the newest process appeared.
+   *
+   * @param sentAfterMillis the time of the last reply that the sender had received
+   */
+  public synchronized void recordRequest(Hash nonce, long sentAfterMillis, long nowMillis) {
+    if (seenNonces.add(nonce)) {
+      newestStartMillis = nowMillis;
+      if (seenNonces.size() > REPLACED_NONCE_COUNT + 1) {
+        seenNonces.removeFirst();
+      }
+    }
+    if (sentAfterMillis >= newestStartMillis) {
+      recordNonce(nonce, nowMillis);
+    }
   }
 
   /** Returns whether a replaced nonce has returned within the last minute. */

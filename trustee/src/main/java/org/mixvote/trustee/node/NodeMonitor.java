@@ -150,9 +150,11 @@ public final class NodeMonitor implements AutoCloseable {
 
   private Response answerProbe(Request request) {
     DuplicateKeyDetector detector = getDetector(TrusteeRequests.identifySender(manifest, request));
+    long lastReplyMs = request.getLongQueryParameter(NodeReport.LAST_REPLY_PARAMETER, 0);
     request
         .getQueryParameter(NodeReport.START_NONCE_PARAMETER)
-        .ifPresent(nonce -> detector.recordNonce(Hash.fromHex(nonce), clock.millis()));
+        .ifPresent(
+            nonce -> detector.recordRequest(Hash.fromHex(nonce), lastReplyMs, clock.millis()));
     NodeReport report = buildReport(detector.hasDuplicateKey(clock.millis()));
     recordOwnReport(report);
     return Response.ofJson(Json.encode(report));

@@ -22,6 +22,7 @@ public record NodeReport(
     @Nullable Boolean requesterRunsTwice) {
   static final String PATH = "/health";
   static final String START_NONCE_PARAMETER = "start_nonce";
+  static final String LAST_REPLY_PARAMETER = "last_reply_ms";
   static final int MAXIMUM_BYTE_COUNT = 1024;
 
   /** Replicas publish these values, so a peer must not be able to write sentences in them. */

@@ -68,9 +68,10 @@ final class PeerMonitor implements AutoCloseable {
     if (isClosed) {
       return;
     }
+    PeerProbe.Result lastResult = Objects.requireNonNull(observations.get(peer)).result();
     var _ =
         probe
-            .probePeer(startNonce)
+            .probePeer(startNonce, lastResult.report().map(NodeReport::timeMs).orElse(0L))
             .thenAccept(
                 result -> {
                   if (!isClosed) {

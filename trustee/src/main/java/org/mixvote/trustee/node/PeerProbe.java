@@ -68,10 +68,15 @@ public final class PeerProbe implements AutoCloseable {
     return requestReport(NodeReport.PATH);
   }
 
-  /** Probes for a running node, whose {@code startNonce} lets the peer notice a second process. */
-  CompletableFuture<Result> probePeer(Hash startNonce) {
-    return requestReport(
-        NodeReport.PATH + "?" + NodeReport.START_NONCE_PARAMETER + "=" + startNonce.toHex());
+  /**
+   * Probes for a running node, whose {@code startNonce} lets the peer notice a second process.
+   *
+   * @param lastReplyMs the time in the peer's previous report, or 0
+   */
+  CompletableFuture<Result> probePeer(Hash startNonce, long lastReplyMs) {
+    String nonceParameter = NodeReport.START_NONCE_PARAMETER + "=" + startNonce.toHex();
+    String replyParameter = NodeReport.LAST_REPLY_PARAMETER + "=" + lastReplyMs;
+    return requestReport(NodeReport.PATH + "?" + nonceParameter + "&" + replyParameter);
   }
 
   private CompletableFuture<Result> requestReport(String path) {
