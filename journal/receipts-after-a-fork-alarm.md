@@ -12,6 +12,9 @@ voters still got "saved" for a log that nobody would count.
 - A replica whose whole disk was rolled back remembers nothing that conflicts. So it also acts on the fork alarms of a third of the mixers or replicas,
   which is more than can be faulty, and leaves too few for a result.
 
+The first version recomputed the state from the latest probes. A tester (model) stopped the alarmed mixers and got a receipt again. An unreachable peer's last
+report now still counts, and the raised state is permanent and stored.
+
 Stopping the replica's votes altogether was rejected: the board would lose its recent tick, and with it every read.
 
 **Cost.** One or two replicas with a false alarm count as faulty for ballots. 14 of 40 mixers can now stop casting, and not only the count.

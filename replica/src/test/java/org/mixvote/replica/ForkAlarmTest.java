@@ -43,7 +43,7 @@ class ForkAlarmTest {
   @TempDir private Path directory;
 
   @Test
-  void replicaRefusesCastsAfterItsOwnAlarmOrThatOfItsMixers() throws IOException {
+  void replicaRefusesCastsEvenAfterTheAlarmedMixerHasStopped() throws IOException {
     try (LocalElection local = new LocalElection(directory, 1);
         VoterClient client = local.connectClient();
         HttpEndpoint endpoint = local.openEndpoint(0)) {
@@ -64,13 +64,19 @@ class ForkAlarmTest {
 
       mixer.close();
       replica.close();
-      Files.createDirectory(directory.resolve("replica-0/trustee/fork-evidence"));
       local.startReplica(0);
       assertThat(client.findBallot(receipt.getBallotHash(), TIMEOUT).join()).isPresent();
       try (HttpEndpoint restarted = local.openEndpoint(0)) {
         assertThat(postBallot(restarted, newEntry)).isEqualTo("503 fork_alarm");
       }
     }
+  }
+
+  @Test
+  void storedEvidenceRaisesTheAlarmAtTheStart() throws IOException {
+    Files.createDirectory(directory.resolve("fork-evidence"));
+
+    assertThat(new ForkAlarm(TrusteeId.ofReplica(0), directory).isRaised()).isTrue();
   }
 
   /** Otherwise a replica without the alarm would get this one's signature for its receipts. */
