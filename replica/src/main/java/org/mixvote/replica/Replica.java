@@ -33,7 +33,9 @@ import org.mixvote.replica.api.ReplicaApi;
 import org.mixvote.replica.api.TransferThrottle;
 import org.mixvote.replica.data.DataService;
 import org.mixvote.replica.duty.CertifiedViews;
+import org.mixvote.replica.duty.HeartbeatRoute;
 import org.mixvote.replica.duty.LocalBoard;
+import org.mixvote.replica.duty.MixerExtensions;
 import org.mixvote.replica.duty.ReplicaDuties;
 import org.mixvote.replica.status.StatusReporter;
 import org.mixvote.replica.status.TurnoutHistory;
@@ -203,6 +205,7 @@ public final class Replica implements AutoCloseable {
     resources.addResource(postponements);
     api.getPublicRouter().decorateHandlers("/v1/entries", postponements::decorateHandler);
     data.getRelay().addRoutes(api.getNodeRouter(), decorator.trustee().relay());
+    MixerExtensions extensions = HeartbeatRoute.addRoute(api.getNodeRouter(), manifest);
     decorator.nodeRoutes().accept(api.getNodeRouter());
     PublicListener listener = startPublicListener(vertx, api, clock);
     startNodeListener(vertx, api);
@@ -217,6 +220,7 @@ public final class Replica implements AutoCloseable {
             key,
             getTrusteeDirectory(directory),
             localBoard,
+            extensions,
             decorator.trustee());
     resources.addResource(duties);
     api.addCounter("shares_checked", () -> duties.hasCheckedShares() ? 1 : 0);

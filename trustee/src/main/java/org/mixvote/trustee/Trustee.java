@@ -196,7 +196,8 @@ public final class Trustee implements AutoCloseable {
     runner.startDuty("verification", verification);
     runner.startDuty("reception", new ReceptionDuty(context, board));
     runner.startDuty("early-shuffle", new EarlyShuffleDuty(context, shuffleCache, board));
-    runner.startDuty("shuffle", new ShuffleDuty(context, factorCache, shuffleCache));
+    runner.startDuty(
+        "shuffle", new ShuffleDuty(context, factorCache, shuffleCache, options.mayPostReady()));
     runner.startDuty("decryption", new DecryptionDuty(context));
     runner.startDuty("aggregate-shares", new AggregateShareDuty(context));
     runner.startDuty(

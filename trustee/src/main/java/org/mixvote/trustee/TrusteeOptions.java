@@ -3,8 +3,10 @@ package org.mixvote.trustee;
 import java.nio.file.Path;
 import java.util.Map;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import org.mixvote.election.manifest.Manifest;
 import org.mixvote.election.participant.KeyFile;
+import org.mixvote.election.state.ElectionSnapshot;
 import org.mixvote.trustee.duty.Duty;
 import org.mixvote.trustee.duty.DutyContext;
 
@@ -14,10 +16,12 @@ import org.mixvote.trustee.duty.DutyContext;
  * @param directory the trustee's own data directory, created if absent
  * @param additionalDuties creates the duties, by name, that the trustee's role adds to the common
  *     ones
+ * @param mayPostReady tells whether the trustee requests a lease in a state that admits its request
  */
 public record TrusteeOptions(
     Manifest manifest,
     KeyFile key,
     Path directory,
     TrusteeDecorator decorator,
-    Function<DutyContext, Map<String, Duty>> additionalDuties) {}
+    Function<DutyContext, Map<String, Duty>> additionalDuties,
+    Predicate<ElectionSnapshot> mayPostReady) {}

@@ -112,10 +112,7 @@ public record ElectionFile(ElectionDraft draft, ZoneId openingZone, ZoneId closi
             ? RuleSettings.createForRehearsal(openingTime)
             : RuleSettings.createDefault(openingTime);
     CascadeSettings cascade =
-        CascadeSettings.createDefault(
-            root.getField("roll_size").toInteger(1, Integer.MAX_VALUE),
-            root.getField("mixers").toList(1, MAXIMUM_IDENTITY_FILE_COUNT).size(),
-            isRehearsal);
+        CascadeSettings.createDefault(root.getField("roll_size").toInteger(1, Integer.MAX_VALUE));
     return new RuleSettings(
         root.findField("key_deadline")
             .map(value -> parseTime(value).toOffsetDateTime())

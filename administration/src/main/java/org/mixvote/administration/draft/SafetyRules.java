@@ -114,13 +114,16 @@ public final class SafetyRules {
     if (settings == null) {
       return Optional.empty();
     }
-    CascadeSettings defaults =
-        CascadeSettings.createDefault(
-            draft.rollSize(), draft.participants().mixers().size(), draft.rules().rehearsal());
-    if (!settings.cascade().equals(defaults)) {
+    CascadeSettings cascade = settings.cascade();
+    if (!cascade.equals(CascadeSettings.createDefault(draft.rollSize()))) {
+      boolean canOmitMixers =
+          cascade.deadlineMs() < CascadeSettings.NO_DEADLINE_MS || cascade.commitmentLeadMs() > 0;
       return Optional.of(
           "the cascade's times are not the defaults: "
-              + new String(Json.encode(settings.cascade()), UTF_8));
+              + new String(Json.encode(cascade), UTF_8)
+              + (canOmitMixers
+                  ? "; deadline_ms or commitment_lead_ms can omit a running mixer"
+                  : ""));
     }
     Timeouts timeouts = draft.rules().timeouts();
     return timeouts.leaseBaseMs() > Timeouts.DEFAULT.leaseBaseMs()

@@ -85,8 +85,7 @@ final class RehearsalOptions {
             addresses == null ? sizing.computeTimeouts() : Timeouts.DEFAULT,
             addresses == null
                 ? sizing.computeCascadeSettings()
-                : CascadeSettings.createDefault(
-                    sizing.rollSize(), mixerCount, /* isRehearsal= */ true));
+                : CascadeSettings.createDefault(sizing.rollSize()));
     progress.reportStep("election id " + election.manifest().getElectionId());
     Duration stallTimeout = getStallTimeout(sizing);
     RehearsalReport report;

@@ -177,9 +177,14 @@ final class BlobUpload {
   }
 
   private byte[] sendChunk(HttpCopy replica, int chunkIndex) throws IOException {
-    requireActive();
-    return replica.putBytes(
-        BoardPaths.getChunkPath(blobId, chunkIndex), blob.readChunk(chunkIndex), 0);
+    return replica
+        .uploadWindow()
+        .runTransfer(
+            () -> {
+              requireActive();
+              return replica.putBytes(
+                  BoardPaths.getChunkPath(blobId, chunkIndex), blob.readChunk(chunkIndex), 0);
+            });
   }
 
   private ReplicaSignature requestAcknowledgement(HttpCopy replica, int replicaIndex)

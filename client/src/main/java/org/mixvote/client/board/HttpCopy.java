@@ -16,9 +16,20 @@ import org.mixvote.transport.http.Response;
 /**
  * A board at a replica or a static web server. A response with an error status becomes an
  * IOException whose cause is the {@link HttpStatusException}.
+ *
+ * @param uploadWindow is per replica, so that one that stalls delays no upload to another
  */
-record HttpCopy(HttpEndpoint endpoint) implements BoardCopy {
+record HttpCopy(HttpEndpoint endpoint, TransferWindow uploadWindow) implements BoardCopy {
   static final Duration REQUEST_TIMEOUT = Duration.ofSeconds(30);
+
+  /** A node listener's limit for one body. The link carries at least one chunk for each replica. */
+  private static final Duration UPLOAD_TIMEOUT = Duration.ofSeconds(60);
+
+  private static final Duration UPLOAD_TARGET_DURATION = Duration.ofSeconds(10);
+
+  HttpCopy(HttpEndpoint endpoint) {
+    this(endpoint, new TransferWindow(UPLOAD_TARGET_DURATION));
+  }
 
   static List<HttpCopy> openUrls(Vertx vertx, List<URI> urls) {
     return urls.stream()
@@ -40,7 +51,7 @@ record HttpCopy(HttpEndpoint endpoint) implements BoardCopy {
 
   byte[] putBytes(String path, byte[] body, int maximumResponseByteCount) throws IOException {
     return awaitBody(
-        path, endpoint.put("/" + path, body, maximumResponseByteCount, REQUEST_TIMEOUT));
+        path, endpoint.put("/" + path, body, maximumResponseByteCount, UPLOAD_TIMEOUT));
   }
 
   byte[] postBytes(String path, byte[] body, int maximumResponseByteCount, Duration timeout)

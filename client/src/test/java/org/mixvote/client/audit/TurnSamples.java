@@ -29,6 +29,7 @@ import org.mixvote.tlog.blob.StoredBlob;
 
 /** Samples for waivers, the grace, the deadline, the commitment cut-off and voided steps. */
 final class TurnSamples {
+  private static final long DEADLINE_MS = 420_000;
   private static final long GRACE_MS = Timeouts.DEFAULT.graceMs();
   private static final TrusteeId LAST_MIXER = ofMixer(3);
 
@@ -37,7 +38,7 @@ final class TurnSamples {
   static ManifestBuilder applyDefaults(ManifestBuilder builder) {
     return builder.setRuleSettings(
         TestElection.RULE_SETTINGS.withCascade(
-            CascadeSettings.createDefault(SampleElection.ROLL_SIZE, 4, /* isRehearsal= */ false)));
+            new CascadeSettings(13_000, 19_000, DEADLINE_MS, SampleElection.ROLL_SIZE)));
   }
 
   static List<Sample> listInvalidSamples() {
@@ -107,7 +108,7 @@ final class TurnSamples {
     for (int leaseNumber = 0; leaseNumber < 2; leaseNumber++) {
       run.driver.postMessage(ofReplica(2 * leaseNumber), new OverdueMessage(leaseNumber));
       run.driver.postMessage(ofReplica(2 * leaseNumber + 1), new OverdueMessage(leaseNumber));
-      run.driver.advanceUptime(CascadeSettings.BASE.deadlineMs() / 2);
+      run.driver.advanceUptime(DEADLINE_MS / 2);
       run.trustees.decideShuffle(run.trustees.createShuffle(UnaryOperator.identity()), true);
     }
     run.driver.expireLease();

@@ -10,11 +10,16 @@ import static org.mixvote.election.json.Constraints.requireRange;
  */
 public record CascadeSettings(
     long firstTurnMs, long secondTurnMs, long deadlineMs, long commitmentLeadMs) {
-  /** The times for up to 4,000,000 voters and 40 mixers, without a commitment cut-off. */
-  public static final CascadeSettings BASE = new CascadeSettings(13_000, 19_000, 420_000, 0);
+  /** The largest {@code deadlineMs}: 7 days. */
+  public static final long NO_DEADLINE_MS = Timeouts.MAXIMUM_MS;
+
+  /**
+   * The times for up to 4,000,000 voters. A deadline or a commitment cut-off would omit running
+   * mixers, so there is neither.
+   */
+  public static final CascadeSettings BASE = new CascadeSettings(13_000, 19_000, NO_DEADLINE_MS, 0);
 
   private static final double BASE_ROLL_SIZE = 4_000_000;
-  private static final int BASE_MIXER_COUNT = 40;
 
   public CascadeSettings {
     requireRange("first_turn_ms", firstTurnMs, 1, Timeouts.MAXIMUM_MS);
@@ -23,18 +28,9 @@ public record CascadeSettings(
     requireRange("commitment_lead_ms", commitmentLeadMs, 0, Timeouts.MAXIMUM_MS);
   }
 
-  /**
-   * Returns {@link #BASE}, lengthened for a larger election. The commitment lead is 1 ms for each
-   * roll entry, except in a rehearsal, whose closing time moves forward without notice.
-   */
-  public static CascadeSettings createDefault(int rollSize, int mixerCount, boolean isRehearsal) {
-    int boundedRollSize = Math.clamp(rollSize, 1, Roll.MAXIMUM_SIZE);
-    CascadeSettings scaled = BASE.scaleTimes(boundedRollSize / BASE_ROLL_SIZE);
-    return new CascadeSettings(
-        scaled.firstTurnMs,
-        scaled.secondTurnMs,
-        scaled.deadlineMs * Math.max(mixerCount, BASE_MIXER_COUNT) / BASE_MIXER_COUNT,
-        isRehearsal ? 0 : boundedRollSize);
+  /** Returns {@link #BASE}, lengthened for a larger roll. */
+  public static CascadeSettings createDefault(int rollSize) {
+    return BASE.scaleTimes(Math.clamp(rollSize, 1, Roll.MAXIMUM_SIZE) / BASE_ROLL_SIZE);
   }
 
   /** Multiplies both turns and the deadline by {@code factor}, if that is above 1. */

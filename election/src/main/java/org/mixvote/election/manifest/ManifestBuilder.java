@@ -135,8 +135,7 @@ public final class ManifestBuilder {
     RuleSettings settings =
         hasDefaultRuleSettings
             ? RuleSettings.createDefault(opening)
-                .withCascade(
-                    CascadeSettings.createDefault(signedRoll.size(), mixers.size(), rehearsal))
+                .withCascade(CascadeSettings.createDefault(signedRoll.size()))
             : ruleSettings;
     return new ManifestDocument(
         ElectionRules.getFormatVersion(settings),

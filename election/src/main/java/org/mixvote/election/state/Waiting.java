@@ -94,14 +94,17 @@ public record Waiting(List<TrusteeId> trustees, long sinceTimeMs, String nextSte
     long sinceTimeMs = cascade.getStepStartTimeMs();
     if (cascade.getLease().isPresent()) {
       Lease lease = cascade.getLease().orElseThrow();
+      boolean isExtensible =
+          lease.holder().isMixer() && !snapshot.manifest().getRules().cascade().expiresByTick();
       return new Waiting(
           List.of(lease.holder()),
           sinceTimeMs,
-          "%s shuffles; the lease of its attempt %s is overdue in %s ms"
+          "%s shuffles; the lease of its attempt %s is overdue in %s ms%s"
               .formatted(
                   lease.holder(),
                   lease.attempt(),
-                  Math.max(0, lease.expiryUptimeMs() - snapshot.clock().uptimeMs())));
+                  Math.max(0, lease.expiryUptimeMs() - snapshot.clock().uptimeMs()),
+                  isExtensible ? ", unless its heartbeats extend it" : ""));
     }
     if (cascade.getPendingShuffle().isPresent()) {
       Review<ShuffleMessage> review = cascade.getPendingShuffle().orElseThrow();
@@ -116,7 +119,7 @@ public record Waiting(List<TrusteeId> trustees, long sinceTimeMs, String nextSte
   }
 
   private static Waiting describeIdleCascade(ElectionSnapshot snapshot, Cascade cascade) {
-    boolean needsReplicas = cascade.needsReplicaShuffle();
+    boolean needsReplicas = cascade.awaitsOnlyReplicas();
     List<TrusteeId> absentTrustees =
         selectTrustees(
             snapshot,
@@ -139,7 +142,11 @@ public record Waiting(List<TrusteeId> trustees, long sinceTimeMs, String nextSte
     return new Waiting(
         absentTrustees,
         cascade.getStepStartTimeMs(),
-        "the first awaited trustee to be ready gets the lease; " + condition);
+        "the first awaited trustee to be ready gets the lease; "
+            + condition
+            + (needsReplicas
+                ? "; replicas first wait for absent mixers that send heartbeats"
+                : ""));
   }
 
   private static Waiting describeDecryption(ElectionSnapshot snapshot) {

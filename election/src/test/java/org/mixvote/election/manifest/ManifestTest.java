@@ -55,7 +55,7 @@ class ManifestTest {
     assertThat(manifest.getMinimumBallotCount()).isEqualTo(10);
     assertThat(manifest.getRevoteIntervalMs()).isEqualTo(10_000);
     CascadeRules cascade =
-        new CascadeRules(13_000, 19_000, 0, 5, 4, 30_000, 420_000, 0, false, false, true);
+        new CascadeRules(13_000, 19_000, 0, 5, 4, 30_000, 604_800_000, 0, false, false, true);
     RuleSettings defaults = RuleSettings.createDefault(TestElection.OPENING_TIME);
     long keyDeadlineMs = TestElection.OPENING_TIME.minusDays(2).toInstant().toEpochMilli();
     assertThat(election.createBuilder().setRuleSettings(defaults).build().getRules())
@@ -65,11 +65,11 @@ class ManifestTest {
 
   @Test
   void cascadeDefaultsGrowWithTheElectionAndNeverShrink() {
-    assertThat(CascadeSettings.createDefault(50, 3, false))
-        .isEqualTo(new CascadeSettings(13_000, 19_000, 420_000, 50));
-    assertThat(CascadeSettings.createDefault(4_000_000, 40, true)).isEqualTo(CascadeSettings.BASE);
-    assertThat(CascadeSettings.createDefault(8_000_000, 80, false))
-        .isEqualTo(new CascadeSettings(26_000, 38_000, 1_680_000, 8_000_000));
+    assertThat(CascadeSettings.createDefault(50))
+        .isEqualTo(new CascadeSettings(13_000, 19_000, 604_800_000, 0));
+    assertThat(CascadeSettings.createDefault(4_000_000)).isEqualTo(CascadeSettings.BASE);
+    assertThat(CascadeSettings.createDefault(8_000_000))
+        .isEqualTo(new CascadeSettings(26_000, 38_000, 604_800_000, 0));
   }
 
   @Test

@@ -23,7 +23,7 @@ class CommitmentCutOffTest {
           builder ->
               builder.setRuleSettings(
                   TestElection.RULE_SETTINGS.withCascade(
-                      CascadeSettings.createDefault(Scenarios.ROLL_SIZE, 5, false))));
+                      new CascadeSettings(13_000, 19_000, 420_000, Scenarios.ROLL_SIZE))));
 
   private final ElectionDriver driver = new ElectionDriver(ELECTION);
 

@@ -2,7 +2,6 @@ package org.mixvote.election.state;
 
 import java.util.List;
 import java.util.function.UnaryOperator;
-import org.mixvote.election.manifest.CascadeSettings;
 import org.mixvote.election.manifest.Manifest;
 import org.mixvote.election.manifest.ManifestBuilder;
 import org.mixvote.election.participant.Role;
@@ -42,7 +41,8 @@ final class Scenarios {
   static ManifestBuilder applySettings(ManifestBuilder builder) {
     return builder
         .setMinimumBallotCount(BALLOT_COUNT)
-        .setRuleSettings(TestElection.RULE_SETTINGS.withCascade(CascadeSettings.BASE));
+        .setRuleSettings(
+            TestElection.RULE_SETTINGS.withCascade(TestElection.CASCADE_WITH_DEADLINE));
   }
 
   /** Returns a log that ends with the close, and in which every commitment is accepted. */

@@ -60,6 +60,9 @@ public final class TestElection {
       OffsetDateTime.parse("2030-06-02T06:00:00+02:00");
   public static final OffsetDateTime CLOSING_TIME = OPENING_TIME.plusHours(14);
 
+  public static final CascadeSettings CASCADE_WITH_DEADLINE =
+      new CascadeSettings(13_000, 19_000, 420_000, 0);
+
   /**
    * The key deadline precedes every test's clock, one tick can cross the suspension window, and no
    * turn elapses in real time on a loaded machine.
@@ -68,7 +71,7 @@ public final class TestElection {
       RuleSettings.createDefault(OPENING_TIME)
           .withKeyDeadline(OffsetDateTime.parse("1970-01-01T00:00:00Z"))
           .withSuspensionWindowMs(5000)
-          .withCascade(CascadeSettings.BASE.scaleTimes(20));
+          .withCascade(CASCADE_WITH_DEADLINE.scaleTimes(20));
 
   private static final Hash NONCE = Hash.compute("test nonce".getBytes(UTF_8));
   private static final int REGISTRAR_COUNT = 2;

@@ -117,8 +117,7 @@ public record ClusterSizing(
   /** Returns the default cascade times, lengthened if an honest step could exceed a first turn. */
   public CascadeSettings computeCascadeSettings() {
     // The factor already accounts for the roll size.
-    return CascadeSettings.createDefault(/* rollSize= */ 1, mixerCount, /* isRehearsal= */ true)
-        .scaleTimes(computeTurnFactor());
+    return CascadeSettings.BASE.scaleTimes(computeTurnFactor());
   }
 
   /** Returns a time that outlasts every lease and grace period of a working election. */

@@ -11,15 +11,20 @@ import org.mixvote.election.state.cascade.Lease;
 import org.mixvote.trustee.duty.Duty;
 import org.mixvote.trustee.duty.DutyContext;
 
-/** Posts {@code Overdue} for a lease whose turn has elapsed, also for this replica's own. */
+/**
+ * Posts {@code Overdue} for a lease whose turn and extension have elapsed, also for this replica's
+ * own.
+ */
 final class OverdueDuty implements Duty {
   private final DutyContext context;
   private final LocalBoard board;
+  private final MixerExtensions extensions;
   private final TurnTimer timer;
 
-  OverdueDuty(DutyContext context, LocalBoard board) {
+  OverdueDuty(DutyContext context, LocalBoard board, MixerExtensions extensions) {
     this.context = context;
     this.board = board;
+    this.extensions = extensions;
     Manifest manifest = board.getManifest();
     timer = new TurnTimer(manifest.getTimeouts(), manifest.getLogIdentity().getFaultCount());
   }
@@ -44,7 +49,8 @@ final class OverdueDuty implements Duty {
                 .awaitNewerView(snapshot.logSize(), Duration.ofMillis(remainingMs)))) {
       return;
     }
-    if (computeRemainingMs(lease.get()) <= 0) {
+    if (computeRemainingMs(lease.get()) <= 0
+        && !extensions.tryExtendLease(snapshot.cascade().orElseThrow(), lease.get())) {
       context.publisher().publishMessage(new OverdueMessage(lease.get().number()));
     }
   }
@@ -53,7 +59,7 @@ final class OverdueDuty implements Duty {
     return timer.getOverdueTimeMs(lease, board.hasShuffle(lease)) - readClockMs();
   }
 
-  private static long readClockMs() {
+  static long readClockMs() {
     return TimeUnit.NANOSECONDS.toMillis(System.nanoTime());
   }
 }

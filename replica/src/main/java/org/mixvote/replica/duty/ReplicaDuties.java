@@ -38,6 +38,7 @@ public final class ReplicaDuties implements AutoCloseable {
       KeyFile key,
       Path directory,
       LocalBoard board,
+      MixerExtensions extensions,
       TrusteeDecorator decorator)
       throws IOException {
 
@@ -48,14 +49,18 @@ public final class ReplicaDuties implements AutoCloseable {
             key,
             directory,
             decorator,
-            context -> createDuties(context, board, hasCheckedShares::set));
+            context -> createDuties(context, board, extensions, hasCheckedShares::set),
+            extensions::mayReplaceMixers);
     return new ReplicaDuties(
         TrusteeNode.startTrustee(vertx, addresses, options, board), hasCheckedShares);
   }
 
   /** Creates the duties, by name, that a replica has and a mixer has not. */
   public static Map<String, Duty> createDuties(
-      DutyContext context, LocalBoard board, Consumer<Boolean> shareCheckListener) {
+      DutyContext context,
+      LocalBoard board,
+      MixerExtensions extensions,
+      Consumer<Boolean> shareCheckListener) {
     ReceivedShares receivedShares = new ReceivedShares(board);
     return Map.of(
         "commitment-verdicts",
@@ -63,7 +68,7 @@ public final class ReplicaDuties implements AutoCloseable {
         "shuffle-verdicts",
         new VerdictDuty(context, VerdictSubject.SHUFFLE),
         "overdue",
-        new OverdueDuty(context, board),
+        new OverdueDuty(context, board, extensions),
         "combination",
         new CombinationDuty(context, receivedShares),
         "accusations",

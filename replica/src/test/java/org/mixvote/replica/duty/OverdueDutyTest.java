@@ -6,9 +6,12 @@ import java.time.Duration;
 import org.junit.jupiter.api.Test;
 import org.mixvote.election.entry.CommitmentMessage;
 import org.mixvote.election.entry.OverdueMessage;
+import org.mixvote.election.entry.ReadyMessage;
 import org.mixvote.election.entry.ShuffleMessage;
 import org.mixvote.election.manifest.CascadeSettings;
 import org.mixvote.election.participant.TrusteeId;
+import org.mixvote.election.state.cascade.CascadeStatus;
+import org.mixvote.election.state.cascade.LeaseRecord;
 import org.mixvote.election.testing.TestElection;
 
 class OverdueDutyTest extends TrusteeFixture {
@@ -49,6 +52,51 @@ class OverdueDutyTest extends TrusteeFixture {
     assertThat(awaitCorrectResult().acceptedShuffles()).hasSize(5).doesNotContain(lateMixer);
     assertThat(getInterceptor(lateMixer).getMessages(CommitmentMessage.class)).isEmpty();
     assertThat(getInterceptor(REPLICAS.getFirst()).getMessages(OverdueMessage.class)).isEmpty();
+  }
+
+  @Test
+  void holderThatSendsHeartbeatsKeepsItsLeaseBeyondItsTurn() throws Exception {
+    // The first turn elapses at once, and the deadline allows no second.
+    configureCascade(new CascadeSettings(1, 600_000, 1, 0));
+    TrusteeId slowMixer = MIXERS.getLast();
+    getInterceptor(slowMixer).isWithheld = ReadyMessage.class::isInstance;
+    startTrusteesExcept();
+    awaitPrecomputation();
+    MIXERS.forEach(this::sendHeartbeat);
+    runVoting();
+    waitUntil(() -> getCascade().getAcceptedShuffles().size() == 3);
+    getInterceptor(slowMixer).isWithheld = ShuffleMessage.class::isInstance;
+    waitUntil(() -> getCascade().getStatus(slowMixer) != CascadeStatus.ABSENT);
+    awaitNextViews();
+    awaitNextViews();
+    getInterceptor(slowMixer).isWithheld = _ -> false;
+
+    assertThat(awaitCorrectResult().acceptedShuffles()).containsExactlyInAnyOrderElementsOf(MIXERS);
+    assertThat(getCascade().getLeaseHistory()).noneMatch(LeaseRecord::hasExpired);
+  }
+
+  @Test
+  void mixerThatSendsHeartbeatsIsAwaitedBeyondTheGraceAndMayStillCommit() throws Exception {
+    configureCascade(CascadeSettings.createDefault(13).scaleTimes(20));
+    TrusteeId lateMixer = MIXERS.getLast();
+    board.updateLog(driver -> driver.completeCeremony());
+    startTrusteesExcept(lateMixer);
+    runVoting();
+    waitUntil(() -> getCascade().getAcceptedShuffles().size() == 3);
+    sendHeartbeat(lateMixer);
+    expireTimeout();
+    awaitNextViews();
+    awaitNextViews();
+    assertThat(getCascade().hasFailed(lateMixer)).isTrue();
+    assertThat(REPLICAS)
+        .allMatch(replica -> getCascade().getStatus(replica) == CascadeStatus.ABSENT);
+    startTrustee(lateMixer);
+
+    assertThat(awaitCorrectResult().acceptedShuffles()).containsExactlyInAnyOrderElementsOf(MIXERS);
+  }
+
+  private void sendHeartbeat(TrusteeId mixer) {
+    REPLICAS.forEach(replica -> mixerExtensions.get(replica).recordHeartbeat(mixer));
   }
 
   private void configureCascade(CascadeSettings settings) {

@@ -62,6 +62,7 @@ abstract class TrusteeFixture {
   InMemoryBoard board = new InMemoryBoard(ELECTION);
   final Map<TrusteeId, Trustee> trustees = new HashMap<>();
   final Map<TrusteeId, Boolean> shareChecks = new ConcurrentHashMap<>();
+  final Map<TrusteeId, MixerExtensions> mixerExtensions = new HashMap<>();
   private final Map<TrusteeId, Interceptor> interceptors = new HashMap<>();
 
   @AfterEach
@@ -88,19 +89,26 @@ abstract class TrusteeFixture {
   Trustee startInstance(TrusteeId trustee, Path directory, Interceptor interceptor)
       throws IOException {
     LocalBoard localBoard = board.connectTrustee(trustee);
+    MixerExtensions extensions =
+        new MixerExtensions(election.getManifest(), OverdueDuty::readClockMs);
+    mixerExtensions.put(trustee, extensions);
     Function<DutyContext, Map<String, Duty>> duties =
         trustee.isMixer()
             ? _ -> Map.of()
             : context ->
                 ReplicaDuties.createDuties(
-                    context, localBoard, isComplete -> shareChecks.put(trustee, isComplete));
+                    context,
+                    localBoard,
+                    extensions,
+                    isComplete -> shareChecks.put(trustee, isComplete));
     return Trustee.start(
         new TrusteeOptions(
             election.getManifest(),
             election.getKey(trustee),
             directory,
             interceptor.toDecorator(),
-            duties),
+            duties,
+            trustee.isMixer() ? _ -> true : extensions::mayReplaceMixers),
         localBoard);
   }
 

@@ -15,6 +15,7 @@ import org.mixvote.election.participant.TrusteeId;
 import org.mixvote.rehearsal.cluster.ClusterDirectory;
 import org.mixvote.rehearsal.cluster.JavaCommand;
 import org.mixvote.replica.ReplicaDecorator;
+import org.mixvote.testkit.fault.FaultMode;
 import org.mixvote.trustee.TrusteeDecorator;
 import org.mixvote.trustee.board.TrusteeBoard;
 
@@ -58,6 +59,13 @@ public final class ScenarioNode {
             .execute(Arrays.copyOfRange(arguments, PREFIX_ARGUMENT_COUNT, arguments.length)));
   }
 
+  /** Such a mixer sends no heartbeats, which would extend each of its turns by minutes. */
+  private static boolean withholdsShuffle(HarnessClient harness) {
+    return harness.findStall().isPresent()
+        || harness.findFault(FaultMode.SHUFFLE_OUTPUT).isPresent()
+        || harness.findFault(FaultMode.ANNOUNCE_DECOY).isPresent();
+  }
+
   /** Recording is innermost, so that it sees exactly what the other decorators let out. */
   private static TrusteeDecorator createDecorator(NodeContext context) {
     CompletableFuture<RecordingBoard> recorder = new CompletableFuture<>();
@@ -75,6 +83,7 @@ public final class ScenarioNode {
           cheater.complete(new CheatingProver(prover, context, recorder.join()));
           return new RecordingProver(cheater.join(), context);
         },
-        relay -> new CheatingRelay(relay, context));
+        relay -> new CheatingRelay(relay, context),
+        isEnabled -> () -> isEnabled.getAsBoolean() && !withholdsShuffle(context.getHarness()));
   }
 }

@@ -6,6 +6,7 @@ import java.util.Optional;
 import java.util.OptionalInt;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.ExecutionException;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import org.mixvote.common.MalformedDataException;
 import org.mixvote.crypto.records.RecordSource;
@@ -29,15 +30,21 @@ public final class ShuffleDuty implements Duty {
   private final DutyContext context;
   private final FactorCache factorCache;
   private final ShuffleCache shuffleCache;
+  private final Predicate<ElectionSnapshot> mayPostReady;
   private @Nullable StoredBlob keepList;
   private @Nullable Lease abandonedLease;
 
   private @Nullable ShuffleMessage shuffleMessage;
 
-  public ShuffleDuty(DutyContext context, FactorCache factorCache, ShuffleCache shuffleCache) {
+  public ShuffleDuty(
+      DutyContext context,
+      FactorCache factorCache,
+      ShuffleCache shuffleCache,
+      Predicate<ElectionSnapshot> mayPostReady) {
     this.shuffleCache = shuffleCache;
     this.context = context;
     this.factorCache = factorCache;
+    this.mayPostReady = mayPostReady;
   }
 
   @Override
@@ -105,10 +112,17 @@ public final class ShuffleDuty implements Duty {
       }
       timer.endStep("upload");
     }
+    ReadyMessage ready = new ReadyMessage(attempt, keepList);
+    // A late Ready forfeits a mixer's first turn, whereas heartbeats can extend that turn.
+    if (context.self().isMixer() && snapshot.manifest().getRules().cascade().allowsWaivers()) {
+      context.publisher().publishMessage(ready);
+    }
     factorCache.prepareFactors(
         snapshot.getElectionKey().orElseThrow(),
         cascade.getGeneration(context.self(), cascade.getCurrentListHash()));
-    context.publisher().publishMessage(new ReadyMessage(attempt, keepList));
+    if (mayPostReady.test(context.getNewestSnapshot())) {
+      context.publisher().publishMessage(ready);
+    }
   }
 
   private ShuffleMessage uploadShuffle(Lease lease) throws IOException, InterruptedException {

@@ -7,6 +7,7 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import org.mixvote.client.board.LogFollower;
 import org.mixvote.common.VerificationException;
+import org.mixvote.election.state.Phase;
 import org.mixvote.transport.Futures;
 import org.mixvote.transport.VertxFactory;
 import org.mixvote.transport.http.HttpListener;
@@ -62,7 +63,8 @@ public final class Mixer implements AutoCloseable {
             configuration.key(),
             configuration.dataDirectory(),
             decorator,
-            _ -> Map.of());
+            _ -> Map.of(),
+            _ -> true);
     int coreCount = Runtime.getRuntime().availableProcessors();
     ResourceStack resources = new ResourceStack();
     try {
@@ -83,6 +85,9 @@ public final class Mixer implements AutoCloseable {
       resources.addResource(board);
       Trustee trustee = TrusteeNode.startTrustee(vertx, configuration.addresses(), options, board);
       resources.addResource(trustee);
+      resources.addResource(
+          new HeartbeatSender(
+              vertx, configuration, decorator.heartbeat().apply(() -> canStillShuffle(trustee))));
       LogFollower follower = board.startFollower(configuration.dataDirectory());
       resources.addResource(follower);
       NodeMonitor monitor =
@@ -143,5 +148,16 @@ public final class Mixer implements AutoCloseable {
   public void close() {
     resources.close();
     closing.complete(null);
+  }
+
+  /**
+   * An earlier phase may be an outdated view, so only an alarm or the cascade's end rules it out.
+   */
+  private static boolean canStillShuffle(Trustee trustee) {
+    return !trustee.getTermination().isDone()
+        && trustee
+            .findNewestSnapshot()
+            .map(snapshot -> snapshot.getPhase().compareTo(Phase.MIXING) <= 0)
+            .orElse(true);
   }
 }

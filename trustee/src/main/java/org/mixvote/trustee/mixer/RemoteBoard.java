@@ -6,7 +6,10 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import org.mixvote.client.board.BoardConnection;
+import org.mixvote.client.board.BoardSource;
 import org.mixvote.client.board.LogFollower;
+import org.mixvote.client.board.PrefetchingBlob;
+import org.mixvote.client.board.TransferWindow;
 import org.mixvote.common.Hash;
 import org.mixvote.election.entry.TrusteeEntry;
 import org.mixvote.election.entry.TrusteeMessage;
@@ -26,10 +29,14 @@ import org.mixvote.trustee.storage.TrusteeDirectory;
 
 /** The board as a mixer reaches it: through the replicas' node listeners, trusting none of them. */
 final class RemoteBoard implements TrusteeBoard, AutoCloseable {
+  /** The longest hedge delay, after which a download loads the link twice. */
+  private static final Duration DOWNLOAD_TARGET_DURATION = Duration.ofSeconds(5);
+
   private final Manifest manifest;
   private final KeyFile key;
   private final Duration submissionTimeout;
   private final ViewFeed views = new ViewFeed();
+  private final TransferWindow downloadWindow = new TransferWindow(DOWNLOAD_TARGET_DURATION);
   private final BoardConnection connection;
   private final BlobRelay relay;
 
@@ -83,7 +90,7 @@ final class RemoteBoard implements TrusteeBoard, AutoCloseable {
 
   @Override
   public Blob openBlob(BlobReference reference) throws IOException {
-    return relay.openBlob(reference, connection.getSource());
+    return relay.openBlob(reference, this::openReplicaBlob);
   }
 
   @Override
@@ -105,5 +112,13 @@ final class RemoteBoard implements TrusteeBoard, AutoCloseable {
   public void close() {
 
     connection.close();
+  }
+
+  private Blob openReplicaBlob(BlobReference reference) throws IOException {
+    BoardSource source = connection.getSource();
+    return new PrefetchingBlob(
+        source.readDescriptor(reference),
+        (descriptor, chunkIndex) ->
+            downloadWindow.runTransfer(() -> source.readChunk(descriptor, chunkIndex)));
   }
 }

@@ -171,9 +171,9 @@ public final class Cascade {
     return isAdmissible ? OptionalInt.of(queue.getAttempt(trustee)) : OptionalInt.empty();
   }
 
-  /** Tells whether replicas are below their floor and must replace a missing mixer. */
-  public boolean needsReplicaShuffle() {
-    return getEligibility().needsReplicaShuffle();
+  /** Tells whether the mixers have their floor, and each one is accepted or dispensable. */
+  public boolean awaitsOnlyReplicas() {
+    return !isSealed && getEligibility().areMixersFinished();
   }
 
   public void requireUnsealed() {

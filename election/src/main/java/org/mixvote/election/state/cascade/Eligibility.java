@@ -88,7 +88,7 @@ record Eligibility(
         .or(() -> needsReplicaShuffle() ? findFirstReady(Role.REPLICA) : Optional.empty());
   }
 
-  boolean needsReplicaShuffle() {
+  private boolean needsReplicaShuffle() {
     return !hasFloor(Role.REPLICA)
         && streamMembers(Role.MIXER).anyMatch(this::isDispensable)
         && (clock.rules().isGraceShared() || streamMembers(Role.MIXER).noneMatch(this::isAwaited));
@@ -98,14 +98,12 @@ record Eligibility(
     if (chain.streamPendingShuffles().findAny().isPresent()) {
       return false;
     }
-    List<TrusteeId> missing =
-        streamMembers(Role.MIXER)
-            .filter(mixer -> getStatus(mixer) != CascadeStatus.ACCEPTED)
-            .toList();
-    return missing.isEmpty()
-        || (hasFloor(Role.MIXER)
-            && hasFloor(Role.REPLICA)
-            && missing.stream().allMatch(this::isDispensable));
+    return streamMissingMixers().findAny().isEmpty()
+        || (hasFloor(Role.REPLICA) && areMixersFinished());
+  }
+
+  boolean areMixersFinished() {
+    return hasFloor(Role.MIXER) && streamMissingMixers().allMatch(this::isDispensable);
   }
 
   /** Below a floor turns continue, so a trustee that stalls them never becomes dispensable. */
@@ -145,6 +143,10 @@ record Eligibility(
 
   private Stream<TrusteeId> streamMembers(Role role) {
     return manifest.getCommittee(role).getMembers().stream();
+  }
+
+  private Stream<TrusteeId> streamMissingMixers() {
+    return streamMembers(Role.MIXER).filter(mixer -> getStatus(mixer) != CascadeStatus.ACCEPTED);
   }
 
   private Optional<TrusteeId> findFirstReady(Role role) {

@@ -17,7 +17,6 @@ import org.mixvote.common.Hash;
 import org.mixvote.crypto.ballot.BallotDraft;
 import org.mixvote.election.entry.BallotEntry;
 import org.mixvote.election.entry.TrusteeMessage;
-import org.mixvote.election.manifest.CascadeSettings;
 import org.mixvote.election.manifest.Manifest;
 import org.mixvote.election.manifest.Timeouts;
 import org.mixvote.election.participant.KeyFile;
@@ -52,7 +51,8 @@ public final class SimulatedElection {
               builder
                   .setMinimumBallotCount(2)
                   .setRevoteIntervalMs(500)
-                  .setRuleSettings(TestElection.RULE_SETTINGS.withCascade(CascadeSettings.BASE))
+                  .setRuleSettings(
+                      TestElection.RULE_SETTINGS.withCascade(TestElection.CASCADE_WITH_DEADLINE))
                   .setTimeouts(Timeouts.DEFAULT.withGraceMs(2000)));
   private final EntryVerifier verifier = new EntryVerifier(getManifest(), Memo.CAPACITY);
   private final PlaceholderMessages placeholders = new PlaceholderMessages(election);

@@ -1,0 +1,105 @@
+package org.mixvote.replica.duty;
+
+import java.util.HashMap;
+import java.util.Map;
+import java.util.function.LongSupplier;
+import org.mixvote.election.manifest.CascadeRules;
+import org.mixvote.election.manifest.CascadeSettings;
+import org.mixvote.election.manifest.Manifest;
+import org.mixvote.election.participant.Role;
+import org.mixvote.election.participant.TrusteeId;
+import org.mixvote.election.state.ElectionSnapshot;
+import org.mixvote.election.state.cascade.Cascade;
+import org.mixvote.election.state.cascade.CascadeStatus;
+import org.mixvote.election.state.cascade.Lease;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Decides how long this replica waits, beyond a turn or the grace, for a mixer that sends
+ * heartbeats. Thread-safe.
+ *
+ * <p>A mixer is omitted only through honest replicas: an expiry needs the {@code Overdue} of f + 1
+ * of them, and a seal without every mixer needs the shuffle of one. They withhold both entries. A
+ * heartbeat proves no progress, so each mixer has one budget for the whole cascade.
+ */
+public final class MixerExtensions {
+  private static final Logger LOGGER = LoggerFactory.getLogger(MixerExtensions.class);
+
+  /** The budget, as a multiple of the first and second turn together. */
+  private static final int BUDGET_FACTOR = 32;
+
+  private final Manifest manifest;
+  private final CascadeRules rules;
+  private final LongSupplier clockMs;
+  private final Map<TrusteeId, Long> heartbeatTimesMs = new HashMap<>();
+  private final Map<TrusteeId, Extension> extensions = new HashMap<>();
+
+  private record Extension(long usedMs, long updateTimeMs) {}
+
+  /** Creates an instance without any heartbeat; {@code clockMs} is monotonic. */
+  MixerExtensions(Manifest manifest, LongSupplier clockMs) {
+    this.manifest = manifest;
+    this.rules = manifest.getRules().cascade();
+    this.clockMs = clockMs;
+  }
+
+  synchronized void recordHeartbeat(TrusteeId sender) {
+    if (sender.isMixer()) {
+      heartbeatTimesMs.put(sender, clockMs.getAsLong());
+    }
+  }
+
+  /** Extends {@code lease}, whose turn has elapsed, until the next call. False if it is overdue. */
+  boolean tryExtendLease(Cascade cascade, Lease lease) {
+    boolean isSecondTurnCertain =
+        lease.attempt() == 1
+            && !cascade.hasWaiver(lease.holder())
+            && rules.deadlineMs() >= CascadeSettings.NO_DEADLINE_MS;
+    // Without a later turn, a holder that restarts gets as much time as an absent mixer.
+    long timeoutMs =
+        isSecondTurnCertain ? lease.durationMs() : Math.max(lease.durationMs(), rules.graceMs());
+    return tryExtendWait(lease.holder(), timeoutMs);
+  }
+
+  /**
+   * Tells whether this replica may post {@code Ready}, and otherwise extends the wait for the
+   * absent mixers. That entry cannot be withdrawn, so it follows every mixer's last turn.
+   */
+  boolean mayReplaceMixers(ElectionSnapshot snapshot) {
+    Cascade cascade = snapshot.cascade().orElseThrow();
+    if (!cascade.awaitsOnlyReplicas()) {
+      return false;
+    }
+    boolean isExtended = false;
+    for (TrusteeId mixer : manifest.getCommittee(Role.MIXER).getMembers()) {
+      if (cascade.getStatus(mixer) == CascadeStatus.ABSENT
+          && (snapshot.findCommitment(mixer).isPresent()
+              || snapshot.admitsCommitments(Role.MIXER))) {
+        isExtended |= tryExtendWait(mixer, rules.graceMs());
+      }
+    }
+    return !isExtended;
+  }
+
+  private synchronized boolean tryExtendWait(TrusteeId mixer, long heartbeatTimeoutMs) {
+    long timeMs = clockMs.getAsLong();
+    Long heartbeatTimeMs = heartbeatTimesMs.get(mixer);
+    if (heartbeatTimeMs == null || timeMs - heartbeatTimeMs >= heartbeatTimeoutMs) {
+      return false;
+    }
+    long budgetMs = BUDGET_FACTOR * (rules.firstTurnMs() + rules.secondTurnMs());
+    Extension previous = extensions.get(mixer);
+    long usedMs = 0;
+    if (previous == null) {
+      LOGGER.info("waiting for {} while it sends heartbeats, at most {} ms", mixer, budgetMs);
+    } else {
+      // Each view causes a call. A longer gap is an outage, or separates two extensions.
+      long maximumGapMs =
+          manifest.getTimeouts().computeBlockGapMs(manifest.getLogIdentity().getFaultCount());
+      usedMs = previous.usedMs() + Math.min(timeMs - previous.updateTimeMs(), maximumGapMs);
+    }
+    extensions.put(mixer, new Extension(usedMs, timeMs));
+    return usedMs < budgetMs;
+  }
+}
