@@ -60,6 +60,7 @@ test("both manifest versions yield their rules", () => {
   assert.deepEqual(verifyText(VERSION_2_TEXT).rules, {
     keyDeadline: "2001-01-01T00:00:00Z",
     isConfirmedKeyFinal: true,
+    requiresVerifiableShares: false,
     minimumTickGapMs: 13_000,
     outageThresholdMs: 40_000,
     suspensionWindowMs: 900_000,
@@ -71,7 +72,20 @@ test("both manifest versions yield their rules", () => {
 
 for (const [description, original, replacement, expectedError] of [
   ["the keys of another version", '"format_version":2', '"format_version":1', /manifest\.version/],
-  ["an unknown version", '"format_version":2', '"format_version":3', /manifest\.version/],
+  ["an unknown version", '"format_version":2', '"format_version":4', /manifest\.version/],
+  ["version 3 without its key", '"format_version":2', '"format_version":3', /manifest\.version/],
+  [
+    "a key of version 3",
+    'lead_ms":0}}',
+    'lead_ms":0},"verifiable_shares":true}',
+    /manifest\.version/,
+  ],
+  [
+    "disabled verifiable shares",
+    'lead_ms":0}}',
+    'lead_ms":0},"verifiable_shares":false}',
+    /verifiable_shares/,
+  ],
   ["a tick gap that a leader can exceed", ":13000", ":12999", /maximum_tick_gap_ms 12999/],
   [
     "an embargo before the opening",

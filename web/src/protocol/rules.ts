@@ -11,13 +11,20 @@ export interface RuleSource {
     tick_interval_ms: number;
   };
   /** Absent in version 1. */
-  rules?: { key_deadline: string; suspension_window_ms: number; embargo_time?: string };
+  rules?: {
+    key_deadline: string;
+    suspension_window_ms: number;
+    verifiable_shares?: true;
+    embargo_time?: string;
+  };
 }
 
 export interface ElectionRules {
   /** The time before which no ceremony step times out. */
   keyDeadline: string;
   isConfirmedKeyFinal: boolean;
+  /** Whether a mixer's deal counts only if its shares for absent mixers are proven. */
+  requiresVerifiableShares: boolean;
   /** The lower bound of `maximum_tick_gap_ms`. */
   minimumTickGapMs: number;
   /** The longest gap between ticks that is not an outage. */
@@ -32,7 +39,7 @@ export function deriveRules(
   { format_version, timeouts, rules }: RuleSource,
   faultCount: number,
 ): ElectionRules {
-  const expectedVersion = rules ? 2 : 1;
+  const expectedVersion = !rules ? 1 : rules.verifiable_shares ? 3 : 2;
   requireCheck(
     format_version === expectedVersion,
     "manifest.version",
@@ -43,6 +50,7 @@ export function deriveRules(
     return {
       keyDeadline: "1970-01-01T00:00:00Z",
       isConfirmedKeyFinal: false,
+      requiresVerifiableShares: false,
       minimumTickGapMs: tick_interval_ms,
       outageThresholdMs: Infinity,
       suspensionWindowMs: 0,
@@ -55,6 +63,7 @@ export function deriveRules(
   return {
     keyDeadline: rules.key_deadline,
     isConfirmedKeyFinal: true,
+    requiresVerifiableShares: Boolean(rules.verifiable_shares),
     minimumTickGapMs: 2 * clock_skew_ms + tick_interval_ms + firstRoundMs,
     outageThresholdMs: Math.max(40_000, 2 * (clock_skew_ms + heightMs)),
     suspensionWindowMs: rules.suspension_window_ms,

@@ -23,6 +23,7 @@ const TYPE_NAMES: Record<number, string> = {
   0x2a: "aggregate_share",
   0x2b: "accusation",
   0x2c: "overdue",
+  0x2d: "verifiable_share",
 };
 const HEADER_BYTE_COUNT = 6;
 

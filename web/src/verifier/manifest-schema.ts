@@ -135,6 +135,7 @@ const MANIFEST = v.object({
         deadline_ms: TIMEOUT,
         commitment_lead_ms: defineInteger(0, 7 * DAY_MS),
       }),
+      verifiable_shares: v.exactOptional(v.literal(true)),
       embargo_time: v.exactOptional(OFFSET_TIME),
     }),
   ),

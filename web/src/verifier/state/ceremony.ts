@@ -10,7 +10,13 @@ import type { Point } from "../../protocol/group";
 import type { Committee, Election } from "../election";
 import { runAsCheck } from "../failure";
 import { sumPoints } from "../math/multiplication";
-import { type Deal, verifyComplaint, verifyDeal } from "../proofs/key-generation";
+import {
+  type Deal,
+  evaluateCommitments,
+  verifyComplaint,
+  verifyDeal,
+} from "../proofs/key-generation";
+import { verifyShareEncryption } from "../proofs/verifiable-share";
 import { parseEpochMs } from "../time";
 import type { Clock } from "./clock";
 import { requireCurrentValue } from "./counter";
@@ -26,6 +32,8 @@ export class Ceremony {
   private readonly loggedDeals = new Map<number, TrusteeEntry<"deal">>();
   private readonly dealerSet = new Map<number, Deal>();
   private readonly confirmers = new Set<number>();
+  /** The recipients of each dealer's verifiable shares. */
+  private readonly provenRecipients = new Map<number, Set<number>>();
 
   constructor(
     private readonly election: Election,
@@ -98,9 +106,37 @@ export class Ceremony {
     this.updateStep();
   }
 
+  applyVerifiableShare({ author, share }: TrusteeEntry<"verifiableShare">): void {
+    requireCheck(
+      this.requiresVerifiableShares(),
+      "unauthorized",
+      `${author.name} cannot post a verifiable share in this election`,
+    );
+    requireCheck(this.step !== "confirmed", "obsolete", "the ceremony is confirmed");
+    runAsCheck("invalid_proof", () => verifyShareEncryption(this.election.id, author, share));
+    const deal = this.dealerSet.get(author.index);
+    requireCheck(
+      deal,
+      this.loggedDeals.has(author.index) ? "obsolete" : "premature",
+      `${author.name} is not in the dealer set`,
+    );
+    const recipients = this.provenRecipients.get(author.index) ?? new Set();
+    requireCheck(
+      !recipients.has(share.memberIndex),
+      "duplicate",
+      `${author.name} has a verifiable share for member ${share.memberIndex}`,
+    );
+    requireCheck(
+      share.sharePoint.equals(evaluateCommitments(deal.commitments, share.memberIndex)),
+      "invalid_content",
+      `the share point of member ${share.memberIndex} contradicts the deal of ${author.name}`,
+    );
+    this.provenRecipients.set(author.index, recipients.add(share.memberIndex));
+    if (this.step === "confirming") this.updateStep();
+  }
+
   applyTick(): void {
-    if (this.deadline === undefined || this.clock.uptime < this.deadline) return;
-    if (this.clock.time >= parseEpochMs(this.election.rules.keyDeadline)) this.endStep();
+    if (this.hasTimedOut()) this.endStep();
   }
 
   /** Returns the coefficient commitments `C_k` of the sum of the dealer set's polynomials. */
@@ -130,6 +166,28 @@ export class Ceremony {
     return this.step === "confirmed" && this.election.rules.isConfirmedKeyFinal;
   }
 
+  private requiresVerifiableShares(): boolean {
+    return this.election.rules.requiresVerifiableShares && this.committee.role === "mixer";
+  }
+
+  private hasTimedOut(): boolean {
+    return (
+      this.deadline !== undefined &&
+      this.clock.uptime >= this.deadline &&
+      this.clock.time >= parseEpochMs(this.election.rules.keyDeadline)
+    );
+  }
+
+  /** Tells whether each member has confirmed, is a removed dealer, or has a verifiable share. */
+  private isDealProven(dealerIndex: number): boolean {
+    return this.committee.members.every(
+      ({ index }) =>
+        this.confirmers.has(index) ||
+        (this.loggedDeals.has(index) && !this.dealerSet.has(index)) ||
+        this.provenRecipients.get(dealerIndex)?.has(index),
+    );
+  }
+
   /** Once the step has its floor, ends it or sets its deadline. */
   private updateStep(): void {
     const isDealing = this.step === "dealing";
@@ -137,11 +195,19 @@ export class Ceremony {
     const isComplete = isDealing
       ? this.loggedDeals.size === this.committee.members.length
       : this.confirmers.size === this.dealerSet.size;
-    if (isComplete) this.endStep();
-    else this.deadline ??= this.clock.uptime + this.election.manifest.timeouts.ceremony_timeout_ms;
+    this.deadline ??= this.clock.uptime + this.election.manifest.timeouts.ceremony_timeout_ms;
+    if (isComplete || this.hasTimedOut()) this.endStep();
   }
 
+  /** Confirming continues until the floor of deals is proven, and then drops the others. */
   private endStep(): void {
+    if (this.step === "confirming" && this.requiresVerifiableShares()) {
+      const unprovenDealers = [...this.dealerSet.keys()].filter(
+        (index) => !this.isDealProven(index),
+      );
+      if (this.dealerSet.size - unprovenDealers.length < this.committee.ceremonyFloor) return;
+      for (const index of unprovenDealers) this.dealerSet.delete(index);
+    }
     this.startStep(this.step === "dealing" ? "confirming" : "confirmed");
   }
 

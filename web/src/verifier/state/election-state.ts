@@ -176,6 +176,8 @@ export class ElectionState {
         return this.getActiveCeremony(entry).applyComplaint(entry);
       case "confirmation":
         return this.getActiveCeremony(entry).applyConfirmation(entry);
+      case "verifiableShare":
+        return this.getActiveCeremony(entry).applyVerifiableShare(entry);
       case "commitment":
         return this.cascade.applyCommitment(entry, this.schedule.closingTime);
       case "ready":

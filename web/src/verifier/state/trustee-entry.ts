@@ -20,6 +20,7 @@ import { readCommitmentProof } from "../proofs/commitment";
 import { readAggregateShare, readDecryptionProof } from "../proofs/decryption";
 import { readComplaint, readDeal } from "../proofs/key-generation";
 import { readShuffleProof } from "../proofs/shuffle";
+import { readVerifiableShare } from "../proofs/verifiable-share";
 import { isSignedBy, isSignedByQuorum, readSignatures } from "../signatures";
 
 const SUBJECTS = ["commitment", "shuffle"] as const;
@@ -161,6 +162,8 @@ function readBody(
       } as const;
     case 0x2c:
       return { type: "overdue", leaseNumber: reader.readUint(4) } as const;
+    case 0x2d:
+      return { type: "verifiableShare", share: readVerifiableShare(reader) } as const;
     default:
       throw new VerificationError("encoding", `unknown entry type ${type}`);
   }

@@ -123,6 +123,7 @@ public record ElectionFile(ElectionDraft draft, ZoneId openingZone, ZoneId closi
         root.findField("cascade")
             .map(value -> applyOverrides(value, cascade, CascadeSettings.class))
             .orElse(cascade),
+        defaults.verifiableShares(),
         root.findField("embargo_time")
             .map(value -> parseTime(value).toOffsetDateTime())
             .orElse(null));

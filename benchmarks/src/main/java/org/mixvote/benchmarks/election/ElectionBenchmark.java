@@ -7,7 +7,6 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
-import java.util.Map;
 import java.util.Optional;
 import java.util.SplittableRandom;
 import java.util.function.Function;
@@ -19,7 +18,6 @@ import org.mixvote.common.VerificationException;
 import org.mixvote.crypto.ballot.BallotBatchBuilder;
 import org.mixvote.crypto.ballot.BallotContext;
 import org.mixvote.crypto.decryption.AggregateDecryption;
-import org.mixvote.crypto.dkg.Deal;
 import org.mixvote.crypto.elgamal.CiphertextList;
 import org.mixvote.crypto.records.IndexRange;
 import org.mixvote.crypto.records.RecordCodec;
@@ -42,6 +40,7 @@ import org.mixvote.election.participant.TrusteeId;
 import org.mixvote.election.result.QuestionTally;
 import org.mixvote.election.result.Tally;
 import org.mixvote.election.state.ElectionSnapshot;
+import org.mixvote.election.state.ceremony.Ceremony;
 import org.mixvote.election.state.count.PlaintextClaim;
 import org.mixvote.election.testing.ElectionDriver;
 import org.mixvote.election.testing.TestElection;
@@ -237,7 +236,7 @@ public final class ElectionBenchmark {
             .map(
                 shard ->
                     prover
-                        .createDecryptionShare(getDeals(trustee), sealedList, shard)
+                        .createDecryptionShare(getCeremony(trustee), sealedList, shard)
                         .orElseThrow())
             .map(board::storeShare)
             .toList());
@@ -267,7 +266,7 @@ public final class ElectionBenchmark {
             .map(
                 trustee ->
                     createProver(trustee)
-                        .createAggregateShare(getDeals(trustee), aggregate)
+                        .createAggregateShare(getCeremony(trustee), aggregate)
                         .orElseThrow())
             .map(
                 share -> new AggregateShareMessage(getListHash(), claim.entry().entryHash(), share))
@@ -289,8 +288,8 @@ public final class ElectionBenchmark {
         verifier.getShuffleSession());
   }
 
-  private Map<Integer, Deal> getDeals(TrusteeId trustee) {
-    return driver.getSnapshot().getCeremony(trustee.role()).getDeals();
+  private Ceremony getCeremony(TrusteeId trustee) {
+    return driver.getSnapshot().getCeremony(trustee.role());
   }
 
   private Hash getListHash() {

@@ -49,6 +49,7 @@ final class InvalidLogSamples {
             listCascadeSamples(),
             listCountSamples(),
             TurnSamples.listInvalidSamples(),
+            VerifiableShareSamples.listInvalidSamples(),
             RuleSamples.listInvalidSamples())
         .flatMap(List::stream)
         .toList();

@@ -84,6 +84,8 @@ final class ValidSamples {
         Sample.of("suspension-timeout", RuleSamples::expireSuspension),
         Sample.of("early-close-of-suspended-rehearsal", RuleSamples::closeSuspendedRehearsal)
             .withSettings(builder -> builder.setRehearsal(true)),
+        VerifiableShareSamples.RETURNING_MIXER,
+        VerifiableShareSamples.DROPPED_DEAL,
         Sample.ofStart("ceremony-deadline", ValidSamples::endDealingByDeadline),
         Sample.ofStart(
             "undecided-invalid-commitment",

@@ -40,19 +40,22 @@ public record Deal(
 
   /** Derives a deal from {@code seed}; equal arguments give equal bytes. */
   public static Deal create(DkgParameters parameters, int dealerIndex, SecretSeed seed) {
-    SecretSeed dealSeed =
-        seed.deriveSeed("dkg/deal", parameters.startTranscript("deal", dealerIndex).toBytes());
-    List<Scalar> coefficients =
-        IntStream.range(0, parameters.threshold())
-            .mapToObj(degree -> new ByteWriter().writeUint16(degree).toBytes())
-            .map(degree -> dealSeed.deriveScalar("dkg/coefficient", degree))
-            .toList();
+    SecretSeed dealSeed = deriveDealSeed(parameters, dealerIndex, seed);
+    List<Scalar> coefficients = deriveCoefficients(parameters, dealSeed);
     List<Scalar> shares =
         IntStream.range(0, parameters.getMemberCount())
             .mapToObj(memberIndex -> Polynomials.evaluateShare(coefficients, memberIndex))
             .toList();
     return fromSecrets(
         parameters, dealerIndex, coefficients, shares, dealSeed.deriveScalar("dkg/ephemeral-key"));
+  }
+
+  /** Encrypts again the share of {@code memberIndex} in the deal that {@link #create} derives. */
+  public static VerifiableShare createVerifiableShare(
+      DkgParameters parameters, int dealerIndex, int memberIndex, SecretSeed seed) {
+    SecretSeed dealSeed = deriveDealSeed(parameters, dealerIndex, seed);
+    Scalar share = Polynomials.evaluateShare(deriveCoefficients(parameters, dealSeed), memberIndex);
+    return VerifiableShare.create(parameters, dealerIndex, memberIndex, share, dealSeed);
   }
 
   /** Commits to {@code coefficients}, encrypts {@code shares} and proves both secrets. */
@@ -149,6 +152,18 @@ public record Deal(
     writer.writeList(commitments, (output, commitment) -> commitment.encode(output));
     ephemeralKey.encode(writer);
     return writer.writeList(encryptedShares, (output, share) -> share.encode(output)).toBytes();
+  }
+
+  private static SecretSeed deriveDealSeed(
+      DkgParameters parameters, int dealerIndex, SecretSeed seed) {
+    return seed.deriveSeed("dkg/deal", parameters.startTranscript("deal", dealerIndex).toBytes());
+  }
+
+  private static List<Scalar> deriveCoefficients(DkgParameters parameters, SecretSeed dealSeed) {
+    return IntStream.range(0, parameters.threshold())
+        .mapToObj(degree -> new ByteWriter().writeUint16(degree).toBytes())
+        .map(degree -> dealSeed.deriveScalar("dkg/coefficient", degree))
+        .toList();
   }
 
   private static Hash hashContext(

@@ -29,9 +29,20 @@ public final class ShareRecipient {
    * #createComplaints} returns at least one complaint.
    */
   public Optional<Scalar> recoverKeyShare(Map<Integer, Deal> deals) {
+    return recoverKeyShare(deals, Map.of());
+  }
+
+  /** Takes the share of each dealer in {@code verifiableShares} from there instead of its deal. */
+  public Optional<Scalar> recoverKeyShare(
+      Map<Integer, Deal> deals, Map<Integer, VerifiableShare> verifiableShares) {
     Scalar keyShare =
         deals.entrySet().stream()
-            .map(entry -> decryptShare(entry.getKey(), entry.getValue()))
+            .map(
+                entry ->
+                    Optional.ofNullable(verifiableShares.get(entry.getKey()))
+                        .flatMap(
+                            share -> share.decryptShare(parameters, entry.getKey(), decryptionKey))
+                        .orElseGet(() -> decryptShare(entry.getKey(), entry.getValue())))
             .reduce(Scalar.ZERO, Scalar::add);
     Point verificationKey = CommitteeKey.combine(deals.values()).getVerificationKey(memberIndex);
     return Point.multiplyGenerator(keyShare).equals(verificationKey)

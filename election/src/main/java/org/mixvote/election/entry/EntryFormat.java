@@ -7,6 +7,7 @@ import org.mixvote.common.MalformedDataException;
 import org.mixvote.crypto.ballot.Ballot;
 import org.mixvote.crypto.dkg.Complaint;
 import org.mixvote.crypto.dkg.Deal;
+import org.mixvote.crypto.dkg.VerifiableShare;
 import org.mixvote.election.manifest.Manifest;
 import org.mixvote.tlog.ReplicaSignature;
 
@@ -30,6 +31,7 @@ final class EntryFormat {
   static final int AGGREGATE_SHARE = 0x2a;
   static final int ACCUSATION = 0x2b;
   static final int OVERDUE = 0x2c;
+  static final int VERIFIABLE_SHARE = 0x2d;
 
   static final int HEADER_BYTE_COUNT = 2;
 
@@ -81,6 +83,9 @@ final class EntryFormat {
       case COMPLAINT ->
           TrusteeEntry.decode(reader, input -> new ComplaintMessage(Complaint.decode(input)));
       case CONFIRMATION -> TrusteeEntry.decode(reader, ConfirmationMessage::decode);
+      case VERIFIABLE_SHARE ->
+          TrusteeEntry.decode(
+              reader, input -> new VerifiableShareMessage(VerifiableShare.decode(input)));
       case COMMITMENT -> TrusteeEntry.decode(reader, CommitmentMessage::decode);
       case READY -> TrusteeEntry.decode(reader, ReadyMessage::decode);
       case SHUFFLE -> TrusteeEntry.decode(reader, ShuffleMessage::decode);

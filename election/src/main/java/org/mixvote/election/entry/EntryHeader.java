@@ -38,6 +38,7 @@ public record EntryHeader(long logIndex, String type, String author) {
       case EntryFormat.AGGREGATE_SHARE -> "aggregate_share";
       case EntryFormat.ACCUSATION -> "accusation";
       case EntryFormat.OVERDUE -> "overdue";
+      case EntryFormat.VERIFIABLE_SHARE -> "verifiable_share";
       default -> UNKNOWN;
     };
   }

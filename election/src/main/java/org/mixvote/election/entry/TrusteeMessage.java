@@ -9,6 +9,7 @@ public sealed interface TrusteeMessage
     permits DealMessage,
         ComplaintMessage,
         ConfirmationMessage,
+        VerifiableShareMessage,
         CommitmentMessage,
         ReadyMessage,
         ShuffleMessage,

@@ -11,6 +11,8 @@ import org.mixvote.election.json.Constraints;
  *
  * @param keyDeadlineMs the board time before which no ceremony step times out
  * @param isConfirmedKeyFinal whether a complaint leaves a confirmed key unchanged
+ * @param requiresVerifiableShares whether a mixer's deal counts only if its shares for absent
+ *     mixers are proven
  * @param outageThresholdMs the longest gap between ticks that is not an outage
  * @param suspensionWindowMs the uptime after an outage in which the closing time suspends the polls
  * @param isFirstCounterRequired whether a plaintext counts only with the smallest valid counter
@@ -19,6 +21,7 @@ import org.mixvote.election.json.Constraints;
 public record ElectionRules(
     long keyDeadlineMs,
     boolean isConfirmedKeyFinal,
+    boolean requiresVerifiableShares,
     long outageThresholdMs,
     long suspensionWindowMs,
     CascadeRules cascade,
@@ -26,11 +29,15 @@ public record ElectionRules(
     long embargoTimeMs) {
   private static final long MINIMUM_OUTAGE_THRESHOLD_MS = 40_000;
   private static final int FIRST_VERSION = 1;
-  private static final int CURRENT_VERSION = 2;
+  private static final int SECOND_VERSION = 2;
+  private static final int CURRENT_VERSION = 3;
 
   /** Returns the {@code format_version} of a manifest or draft that has {@code settings}. */
   public static int getFormatVersion(@Nullable RuleSettings settings) {
-    return settings == null ? FIRST_VERSION : CURRENT_VERSION;
+    if (settings == null) {
+      return FIRST_VERSION;
+    }
+    return settings.verifiableShares() == null ? SECOND_VERSION : CURRENT_VERSION;
   }
 
   /**
@@ -53,6 +60,7 @@ public record ElectionRules(
       return new ElectionRules(
           /* keyDeadlineMs= */ 0,
           /* isConfirmedKeyFinal= */ false,
+          /* requiresVerifiableShares= */ false,
           /* outageThresholdMs= */ Long.MAX_VALUE,
           /* suspensionWindowMs= */ 0,
           CascadeRules.ofFirstVersion(timeouts, faultCount),
@@ -63,6 +71,7 @@ public record ElectionRules(
     return new ElectionRules(
         settings.keyDeadline().toInstant().toEpochMilli(),
         /* isConfirmedKeyFinal= */ true,
+        /* requiresVerifiableShares= */ settings.verifiableShares() != null,
         Math.max(MINIMUM_OUTAGE_THRESHOLD_MS, timeouts.computeCoalitionTickGapMs(faultCount)),
         settings.suspensionWindowMs(),
         CascadeRules.of(settings.cascade(), timeouts),

@@ -14,12 +14,14 @@ import org.mixvote.common.MalformedDataException;
  *
  * @param keyDeadline the time before which no step of the key ceremony times out
  * @param suspensionWindowMs the uptime after an outage in which the closing time suspends the polls
+ * @param verifiableShares true in version 3, and absent in version 2
  * @param embargoTime if present, the time before which nothing is decrypted
  */
 public record RuleSettings(
     OffsetDateTime keyDeadline,
     long suspensionWindowMs,
     CascadeSettings cascade,
+    @Nullable Boolean verifiableShares,
     @Nullable OffsetDateTime embargoTime) {
   public static final long DEFAULT_SUSPENSION_WINDOW_MS = Duration.ofMinutes(15).toMillis();
 
@@ -27,6 +29,9 @@ public record RuleSettings(
 
   public RuleSettings {
     requireRange("suspension_window_ms", suspensionWindowMs, 1, Timeouts.MAXIMUM_MS);
+    if (verifiableShares != null && !verifiableShares) {
+      throw new MalformedDataException("verifiable_shares is false, expected true or no such key");
+    }
   }
 
   /** Returns the defaults of a binding election, with {@link CascadeSettings#BASE}. */
@@ -35,6 +40,7 @@ public record RuleSettings(
         openingTime.minus(DEFAULT_KEY_LEAD_TIME),
         DEFAULT_SUSPENSION_WINDOW_MS,
         CascadeSettings.BASE,
+        /* verifiableShares= */ true,
         null);
   }
 
@@ -47,19 +53,19 @@ public record RuleSettings(
   }
 
   public RuleSettings withKeyDeadline(OffsetDateTime value) {
-    return new RuleSettings(value, suspensionWindowMs, cascade, embargoTime);
+    return new RuleSettings(value, suspensionWindowMs, cascade, verifiableShares, embargoTime);
   }
 
   public RuleSettings withSuspensionWindowMs(long value) {
-    return new RuleSettings(keyDeadline, value, cascade, embargoTime);
+    return new RuleSettings(keyDeadline, value, cascade, verifiableShares, embargoTime);
   }
 
   public RuleSettings withEmbargoTime(OffsetDateTime value) {
-    return new RuleSettings(keyDeadline, suspensionWindowMs, cascade, value);
+    return new RuleSettings(keyDeadline, suspensionWindowMs, cascade, verifiableShares, value);
   }
 
   public RuleSettings withCascade(CascadeSettings value) {
-    return new RuleSettings(keyDeadline, suspensionWindowMs, value, embargoTime);
+    return new RuleSettings(keyDeadline, suspensionWindowMs, value, verifiableShares, embargoTime);
   }
 
   /** Checks the constraints between these settings and the rest of {@code document}. */

@@ -7,6 +7,7 @@ import org.mixvote.common.Hash;
 import org.mixvote.common.MalformedDataException;
 import org.mixvote.common.VerificationException;
 import org.mixvote.election.entry.ElectionEntry;
+import org.mixvote.election.state.rejection.RejectedEntryException;
 import org.mixvote.election.state.rejection.Rejection;
 import org.mixvote.tlog.entry.LogEntries;
 import org.mixvote.tlog.entry.RejoinNonce;
@@ -44,6 +45,8 @@ sealed interface DecodedEntry {
       return step.get();
     } catch (MalformedDataException exception) {
       return new Invalid(new Rejection(MALFORMED, String.valueOf(exception.getMessage())));
+    } catch (RejectedEntryException exception) {
+      return new Invalid(exception.getRejection());
     } catch (VerificationException exception) {
       return new Invalid(Rejection.fromFailure(exception));
     }

@@ -8,11 +8,13 @@ import org.mixvote.crypto.ballot.Ballot;
 import org.mixvote.crypto.ballot.BallotContext;
 import org.mixvote.crypto.ballot.BallotVerifier;
 import org.mixvote.crypto.dkg.Deal;
+import org.mixvote.crypto.dkg.VerifiableShare;
 import org.mixvote.election.entry.BallotEntry;
 import org.mixvote.election.entry.DealMessage;
 import org.mixvote.election.entry.QuorumEntry;
 import org.mixvote.election.entry.ReissueEntry;
 import org.mixvote.election.entry.TrusteeEntry;
+import org.mixvote.election.entry.VerifiableShareMessage;
 import org.mixvote.election.manifest.Manifest;
 import org.mixvote.election.state.collection.BoundedCache;
 import org.mixvote.election.state.rejection.Rejection;
@@ -66,7 +68,9 @@ public final class EntryVerifier {
     List<DecodedEntry> results = new ArrayList<>(entries.size());
     for (byte[] entry : entries) {
       DecodedEntry result =
-          BallotEntry.isBallot(entry) ? DecodedEntry.decode(entry) : verifyNonBallot(entry);
+          BallotEntry.isBallot(entry)
+              ? DecodedEntry.decode(entry)
+              : verifyNonBallot(entry, snapshot);
       if (context.isEmpty() && result instanceof DecodedEntry.OfElection(BallotEntry _, Hash _)) {
         result = new DecodedEntry.Invalid(snapshot.schedule().createBallotRejection());
       }
@@ -97,11 +101,11 @@ public final class EntryVerifier {
     }
   }
 
-  private DecodedEntry verifyNonBallot(byte[] entry) {
+  private DecodedEntry verifyNonBallot(byte[] entry, ElectionSnapshot snapshot) {
     Hash hash = MerkleHash.hashLeaf(entry);
     DecodedEntry result = verifiedEntries.findValue(hash);
     if (result == null) {
-      result = DecodedEntry.catchFailure(() -> decodeAndVerify(entry));
+      result = DecodedEntry.catchFailure(() -> decodeAndVerify(entry, snapshot));
       if (result instanceof DecodedEntry.OfElection || result instanceof DecodedEntry.OfNonce) {
         verifiedEntries.putValue(hash, result);
       }
@@ -109,7 +113,7 @@ public final class EntryVerifier {
     return result;
   }
 
-  private DecodedEntry decodeAndVerify(byte[] bytes) {
+  private DecodedEntry decodeAndVerify(byte[] bytes, ElectionSnapshot snapshot) {
     if (TrusteeEntry.isTrusteeEntry(bytes)) {
       TrusteeEntry.verifySignature(manifest, bytes);
     }
@@ -118,7 +122,7 @@ public final class EntryVerifier {
       case DecodedEntry.OfNonce(RejoinNonce nonce) -> nonce.verify(manifest.getLogIdentity());
       case DecodedEntry.OfElection(ReissueEntry entry, Hash _) -> entry.verifyParts(manifest);
       case DecodedEntry.OfElection(QuorumEntry entry, Hash _) -> entry.verifySignatures(manifest);
-      case DecodedEntry.OfElection(TrusteeEntry entry, Hash _) -> verifyMessage(entry);
+      case DecodedEntry.OfElection(TrusteeEntry entry, Hash _) -> verifyMessage(entry, snapshot);
       case DecodedEntry.OfElection(BallotEntry _, Hash hash) ->
           throw new IllegalArgumentException("ballot " + hash + " must be verified in a batch");
       case DecodedEntry.OfTick _, DecodedEntry.Invalid _ -> {}
@@ -126,13 +130,18 @@ public final class EntryVerifier {
     return decoded;
   }
 
-  private void verifyMessage(TrusteeEntry entry) {
+  private void verifyMessage(TrusteeEntry entry, ElectionSnapshot snapshot) {
     entry
         .message()
         .getBlobs()
         .forEach(blob -> blob.verify(manifest.getLogIdentity(), entry.firstEntryHash()));
     if (entry.message() instanceof DealMessage(Deal deal)) {
       deal.verify(manifest.getDkgParameters(entry.author().role()), entry.author().index());
+    }
+    if (entry.message() instanceof VerifiableShareMessage(VerifiableShare share)) {
+      // The proof costs 384 multiplications, which no entry may cause once the key is confirmed.
+      snapshot.getCeremony(entry.author().role()).requireOpenToVerifiableShares();
+      share.verify(manifest.getDkgParameters(entry.author().role()), entry.author().index());
     }
   }
 }

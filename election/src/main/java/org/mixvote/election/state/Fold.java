@@ -16,6 +16,7 @@ import org.mixvote.crypto.ballot.Ballot;
 import org.mixvote.crypto.ballot.BallotContext;
 import org.mixvote.crypto.dkg.Complaint;
 import org.mixvote.crypto.dkg.Deal;
+import org.mixvote.crypto.dkg.VerifiableShare;
 import org.mixvote.election.entry.AccusationMessage;
 import org.mixvote.election.entry.AggregateShareMessage;
 import org.mixvote.election.entry.BallotEntry;
@@ -39,6 +40,7 @@ import org.mixvote.election.entry.TrusteeEntry;
 import org.mixvote.election.entry.TrusteeMessage;
 import org.mixvote.election.entry.VerdictMessage;
 import org.mixvote.election.entry.VerdictSubject;
+import org.mixvote.election.entry.VerifiableShareMessage;
 import org.mixvote.election.manifest.Manifest;
 import org.mixvote.election.participant.TrusteeId;
 import org.mixvote.election.result.Outcome;
@@ -215,6 +217,8 @@ final class Fold {
           updateCeremony(author, ceremony -> ceremony.withComplaint(author, complaint, clock));
       case ConfirmationMessage message ->
           updateCeremony(author, ceremony -> ceremony.withConfirmation(author, message, clock));
+      case VerifiableShareMessage(VerifiableShare share) ->
+          updateCeremony(author, ceremony -> ceremony.withVerifiableShare(author, share, clock));
       case CommitmentMessage message -> applyCommitment(entry.withMessage(message));
       case VerdictMessage message -> applyVerdict(entry.withMessage(message));
       case ReadyMessage message -> {

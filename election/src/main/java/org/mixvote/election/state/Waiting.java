@@ -81,6 +81,11 @@ public record Waiting(List<TrusteeId> trustees, long sinceTimeMs, String nextSte
                     role,
                     snapshot.manifest().getTimeouts().ceremonyTimeoutMs(),
                     snapshot.manifest().getCommittee(role).ceremonyFloor()));
+        if (ceremony.getPhase() == CeremonyPhase.CONFIRMING
+            && ceremony.requiresVerifiableShares()) {
+          steps.add(
+              "as many dealers must also post verifiable shares for the absent " + role + "s");
+        }
       }
     }
     long keyDeadlineMs = snapshot.manifest().getRules().keyDeadlineMs();

@@ -59,7 +59,7 @@ class ManifestTest {
     RuleSettings defaults = RuleSettings.createDefault(TestElection.OPENING_TIME);
     long keyDeadlineMs = TestElection.OPENING_TIME.minusDays(2).toInstant().toEpochMilli();
     assertThat(election.createBuilder().setRuleSettings(defaults).build().getRules())
-        .isEqualTo(new ElectionRules(keyDeadlineMs, true, 40_000, 900_000, cascade, true, 0));
+        .isEqualTo(new ElectionRules(keyDeadlineMs, true, true, 40_000, 900_000, cascade, true, 0));
     assertThat(Timeouts.DEFAULT.withMinimumTickGap()).isEqualTo(Timeouts.DEFAULT);
   }
 
@@ -84,7 +84,7 @@ class ManifestTest {
     CascadeRules cascade =
         new CascadeRules(18_000, 36_000, 8, 3, 1, 30_000, Long.MAX_VALUE, 0, true, true, false);
     assertThat(Manifest.decode(bytes).getRules())
-        .isEqualTo(new ElectionRules(0, false, Long.MAX_VALUE, 0, cascade, false, 0));
+        .isEqualTo(new ElectionRules(0, false, false, Long.MAX_VALUE, 0, cascade, false, 0));
     assertRefused(
         builder -> builder.setTimeouts(timeouts), "maximum_tick_gap_ms is 3000, expected 13000");
   }
@@ -128,7 +128,10 @@ class ManifestTest {
       Test referendum        | T\\u0065st referendum  | not canonical
       06:00:00+02:00         | 06:00+02:00            | not canonical
       06:00:00+02:00         | 06:00:00               | $.opening_time
-      "format_version":2     | "format_version":3     | format_version is 3
+      "format_version":2     | "format_version":4     | format_version is 4
+      "format_version":2     | "format_version":3     | the keys are those of version 2
+      "commitment_lead_ms":0} | "commitment_lead_ms":0},"verifiable_shares":true | the keys are those of version 3
+      "commitment_lead_ms":0} | "commitment_lead_ms":0},"verifiable_shares":false | verifiable_shares is false
       "format_version":2     | "format_version":1     | the keys are those of version 2
       "size":4,"threshold":2 | "size":4,"threshold":1 | unsafe thresholds
       "size":2,"signatures"  | "size":3,"signatures"  | manifest.roll_signature

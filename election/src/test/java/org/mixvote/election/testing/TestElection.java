@@ -10,6 +10,7 @@ import java.util.function.Function;
 import java.util.function.IntPredicate;
 import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 import org.mixvote.common.ByteWriter;
 import org.mixvote.common.Hash;
 import org.mixvote.crypto.credential.CredentialKey;
@@ -17,6 +18,7 @@ import org.mixvote.crypto.credential.VoterCode;
 import org.mixvote.crypto.dkg.Complaint;
 import org.mixvote.crypto.dkg.Deal;
 import org.mixvote.crypto.dkg.DkgParameters;
+import org.mixvote.crypto.dkg.VerifiableShare;
 import org.mixvote.crypto.secret.SecretSeed;
 import org.mixvote.election.entry.CloseConfirmationEntry;
 import org.mixvote.election.entry.ComplaintMessage;
@@ -29,6 +31,7 @@ import org.mixvote.election.entry.Reschedule;
 import org.mixvote.election.entry.RescheduleEntry;
 import org.mixvote.election.entry.TrusteeEntry;
 import org.mixvote.election.entry.TrusteeMessage;
+import org.mixvote.election.entry.VerifiableShareMessage;
 import org.mixvote.election.manifest.CascadeSettings;
 import org.mixvote.election.manifest.LocalizedText;
 import org.mixvote.election.manifest.Manifest;
@@ -67,11 +70,11 @@ public final class TestElection {
    * The key deadline precedes every test's clock, one tick can cross the suspension window, and no
    * turn elapses in real time on a loaded machine.
    */
-  public static final RuleSettings RULE_SETTINGS =
-      RuleSettings.createDefault(OPENING_TIME)
-          .withKeyDeadline(OffsetDateTime.parse("1970-01-01T00:00:00Z"))
-          .withSuspensionWindowMs(5000)
-          .withCascade(CASCADE_WITH_DEADLINE.scaleTimes(20));
+  public static final RuleSettings RULE_SETTINGS = createRuleSettings(/* verifiableShares= */ null);
+
+  /** Like {@link #RULE_SETTINGS}, which are those of version 2. */
+  public static final RuleSettings VERSION_3_RULE_SETTINGS =
+      createRuleSettings(/* verifiableShares= */ true);
 
   private static final Hash NONCE = Hash.compute("test nonce".getBytes(UTF_8));
   private static final int REGISTRAR_COUNT = 2;
@@ -186,6 +189,36 @@ public final class TestElection {
   /** Returns a deal in which only the share of {@code victimIndex} is wrong. */
   public DealMessage createCheatingDeal(TrusteeId dealer, int victimIndex) {
     return createCheatingDeal(dealer, index -> index == victimIndex);
+  }
+
+  /** Returns the verifiable share of {@link #createDeal} for {@code memberIndex}. */
+  public VerifiableShareMessage createVerifiableShare(TrusteeId dealer, int memberIndex) {
+    return new VerifiableShareMessage(
+        Deal.createVerifiableShare(
+            manifest.getDkgParameters(dealer.role()),
+            dealer.index(),
+            memberIndex,
+            getKey(dealer).getSeed()));
+  }
+
+  /** Returns the valid share that {@link #createCheatingDeal} should give {@code memberIndex}. */
+  public VerifiableShareMessage createCorrectedShare(TrusteeId dealer, int memberIndex) {
+    return new VerifiableShareMessage(
+        VerifiableShare.create(
+            manifest.getDkgParameters(dealer.role()),
+            dealer.index(),
+            memberIndex,
+            Scalar.ONE,
+            getKey(dealer).getSeed()));
+  }
+
+  private static RuleSettings createRuleSettings(@Nullable Boolean verifiableShares) {
+    return new RuleSettings(
+        OffsetDateTime.parse("1970-01-01T00:00:00Z"),
+        /* suspensionWindowMs= */ 5000,
+        CASCADE_WITH_DEADLINE.scaleTimes(20),
+        verifiableShares,
+        /* embargoTime= */ null);
   }
 
   /** The polynomial is the constant 1. */

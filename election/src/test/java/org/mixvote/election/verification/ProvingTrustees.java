@@ -252,7 +252,9 @@ public final class ProvingTrustees implements BlobReader {
     Scalar decryptionKey = election.getKey(author).getDecryptionKey();
     return new ShareRecipient(
             manifest.getDkgParameters(author.role()), author.index(), decryptionKey)
-        .recoverKeyShare(driver.getSnapshot().getCeremony(author.role()).getDeals())
+        .recoverKeyShare(
+            driver.getSnapshot().getCeremony(author.role()).getDeals(),
+            driver.getSnapshot().getCeremony(author.role()).getVerifiableShares(author.index()))
         .orElseThrow();
   }
 }

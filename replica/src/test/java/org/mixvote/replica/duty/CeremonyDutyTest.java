@@ -5,8 +5,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.util.List;
 import java.util.Optional;
 import org.junit.jupiter.api.Test;
+import org.mixvote.election.entry.AggregateShareMessage;
 import org.mixvote.election.entry.DealMessage;
 import org.mixvote.election.entry.DecryptionShareMessage;
+import org.mixvote.election.entry.VerifiableShareMessage;
 import org.mixvote.election.participant.TrusteeId;
 import org.mixvote.election.testing.ElectionDriver;
 import org.mixvote.election.testing.TestElection;
@@ -43,6 +45,44 @@ class CeremonyDutyTest extends TrusteeFixture {
     TranscriptReport report = awaitCorrectResult();
     assertThat(report.acceptedShuffles()).containsExactlyInAnyOrderElementsOf(MIXERS);
     assertThat(report.misconduct()).extracting(Misconduct::trustee).containsExactly(MIXERS.get(2));
+  }
+
+  @Test
+  void mixerThatReturnsDecryptsInPlaceOfTheDealerThatGaveItAnInvalidShare() throws Exception {
+    election =
+        new TestElection(
+            4,
+            4,
+            13,
+            builder ->
+                builder
+                    .setTimeouts(MANIFEST.getTimeouts())
+                    .setRuleSettings(TestElection.VERSION_3_RULE_SETTINGS));
+    board = new InMemoryBoard(election);
+    TrusteeId cheater = MIXERS.get(2);
+    getInterceptor(cheater).messageFault =
+        message ->
+            switch (message) {
+              case DealMessage _ -> election.createCheatingDeal(cheater, 3);
+              case VerifiableShareMessage _ -> election.createCorrectedShare(cheater, 3);
+              default -> message;
+            };
+    getInterceptor(cheater).isWithheld =
+        message ->
+            message instanceof DecryptionShareMessage || message instanceof AggregateShareMessage;
+    startTrusteesExcept(MIXERS.get(3));
+    completeCeremonyWithThreeMixers();
+    awaitPrecomputation();
+    board.updateLog(ElectionDriver::openPolls);
+
+    startTrustee(MIXERS.get(3));
+    waitUntil(() -> getMixerCeremony().getInvalidDeals().containsKey(cheater.index()));
+    assertThat(getMixerCeremony().hasLostShare(3)).isFalse();
+    runVoting();
+
+    assertThat(awaitCorrectResult().misconduct())
+        .extracting(Misconduct::trustee)
+        .containsExactly(cheater);
   }
 
   @Test

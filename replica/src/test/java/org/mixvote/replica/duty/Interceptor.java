@@ -16,6 +16,7 @@ import org.mixvote.crypto.decryption.AggregateShare;
 import org.mixvote.crypto.decryption.ProvenShare;
 import org.mixvote.crypto.dkg.Complaint;
 import org.mixvote.crypto.dkg.Deal;
+import org.mixvote.crypto.dkg.VerifiableShare;
 import org.mixvote.crypto.elgamal.CiphertextList;
 import org.mixvote.crypto.records.IndexRange;
 import org.mixvote.crypto.records.RecordSource;
@@ -24,6 +25,7 @@ import org.mixvote.crypto.shuffle.ProvenShuffle;
 import org.mixvote.crypto.shuffle.ShuffleFactors;
 import org.mixvote.election.entry.TrusteeMessage;
 import org.mixvote.election.state.cascade.Lease;
+import org.mixvote.election.state.ceremony.Ceremony;
 import org.mixvote.math.Point;
 import org.mixvote.tlog.blob.Blob;
 import org.mixvote.tlog.blob.BlobReader;
@@ -141,6 +143,11 @@ final class Interceptor {
     }
 
     @Override
+    public VerifiableShare createVerifiableShare(int recipientIndex) {
+      return prover.createVerifiableShare(recipientIndex);
+    }
+
+    @Override
     public List<Complaint> createComplaints(Map<Integer, Deal> deals) {
       return prover.createComplaints(deals);
     }
@@ -175,16 +182,16 @@ final class Interceptor {
 
     @Override
     public Optional<ProvenShare> createDecryptionShare(
-        Map<Integer, Deal> deals, CiphertextList sealedList, IndexRange shard) {
+        Ceremony ceremony, CiphertextList sealedList, IndexRange shard) {
       decryptionCount.incrementAndGet();
-      return prover.createDecryptionShare(deals, shareInputFault.apply(sealedList), shard);
+      return prover.createDecryptionShare(ceremony, shareInputFault.apply(sealedList), shard);
     }
 
     @Override
     public Optional<AggregateShare> createAggregateShare(
-        Map<Integer, Deal> deals, AggregateDecryption aggregate) {
+        Ceremony ceremony, AggregateDecryption aggregate) {
       decryptionCount.incrementAndGet();
-      return prover.createAggregateShare(deals, aggregate);
+      return prover.createAggregateShare(ceremony, aggregate);
     }
   }
 }

@@ -15,6 +15,7 @@ public enum FaultMode {
   INVALID_DEAL(Operation.DEAL),
   FALSE_COMPLAINT(Operation.DEAL),
   LATE_COMPLAINT(Operation.DEAL),
+  INVALID_LAST_SHARE(Operation.DEAL),
   STRETCH_TICKS(Operation.CONSENSUS),
   STALL_RELAY(Operation.RELAY),
   CORRUPT_RELAY(Operation.RELAY),

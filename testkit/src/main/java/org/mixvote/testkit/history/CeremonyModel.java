@@ -29,12 +29,16 @@ final class CeremonyModel {
   private final int memberCount;
   private final int floor;
   private final Set<Trustee> confirmers = new HashSet<>();
+  private final Set<Trustee> removedDealers = new HashSet<>();
+  private final Map<Trustee, Set<Trustee>> provenRecipients = new HashMap<>();
+  private final String role;
   private Step step = Step.DEALING;
   private int dealCount;
   private long deadlineUptimeMs = NO_DEADLINE;
 
   CeremonyModel(Archive archive, String role, ScheduleModel schedule, Violations violations) {
     this.archive = archive;
+    this.role = role;
     this.schedule = schedule;
     this.violations = violations;
     memberCount = archive.listTrustees(role).size();
@@ -46,8 +50,7 @@ final class CeremonyModel {
   }
 
   void applyTick() {
-    if (schedule.uptimeMs >= deadlineUptimeMs
-        && schedule.boardTimeMs >= archive.rules.keyDeadlineMs()) {
+    if (hasTimedOut()) {
       endStep();
     }
   }
@@ -70,8 +73,9 @@ final class CeremonyModel {
     if (isConfirmed() && archive.rules.isConfirmedKeyFinal()) {
       return;
     }
-    dealCommitments.remove(
-        new Trustee(complaint.getAuthor().role(), complaint.openBody().readInteger(2)));
+    Trustee dealer = new Trustee(role, complaint.openBody().readInteger(2));
+    dealCommitments.remove(dealer);
+    removedDealers.add(dealer);
     if (dealCommitments.size() < floor) {
       startStep(Step.DEALING);
     } else if (step != Step.DEALING) {
@@ -81,7 +85,36 @@ final class CeremonyModel {
 
   void applyConfirmation(Entry confirmation) {
     confirmers.add(confirmation.getAuthor());
-    updateStep(confirmers.size(), confirmers.containsAll(dealCommitments.keySet()));
+    updateConfirming();
+  }
+
+  void applyVerifiableShare(Entry share) {
+    provenRecipients
+        .computeIfAbsent(share.getAuthor(), _ -> new HashSet<>())
+        .add(new Trustee(role, share.openBody().readInteger(2)));
+    if (step == Step.CONFIRMING) {
+      updateConfirming();
+    }
+  }
+
+  private void updateConfirming() {
+    updateStep(
+        confirmers.size(), confirmers.containsAll(dealCommitments.keySet()) || hasTimedOut());
+  }
+
+  private boolean hasTimedOut() {
+    return schedule.uptimeMs >= deadlineUptimeMs
+        && schedule.boardTimeMs >= archive.rules.keyDeadlineMs();
+  }
+
+  private boolean isDealProven(Trustee dealer) {
+    Set<Trustee> recipients = provenRecipients.getOrDefault(dealer, Set.of());
+    return archive.listTrustees(role).stream()
+        .allMatch(
+            member ->
+                confirmers.contains(member)
+                    || removedDealers.contains(member)
+                    || recipients.contains(member));
   }
 
   private void updateStep(int participantCount, boolean isComplete) {
@@ -96,6 +129,16 @@ final class CeremonyModel {
   }
 
   private void endStep() {
+    if (step == Step.CONFIRMING
+        && role.equals("mixer")
+        && archive.rules.requiresVerifiableShares()) {
+      List<Trustee> provenDealers =
+          dealCommitments.keySet().stream().filter(this::isDealProven).toList();
+      if (provenDealers.size() < floor) {
+        return;
+      }
+      dealCommitments.keySet().retainAll(provenDealers);
+    }
     startStep(step == Step.DEALING ? Step.CONFIRMING : Step.CONFIRMED);
   }
 

@@ -112,6 +112,7 @@ final class ElectionModel {
       case Entry.DEAL -> getCeremony(entry).applyDeal(entry);
       case Entry.COMPLAINT -> getCeremony(entry).applyComplaint(entry);
       case Entry.CONFIRMATION -> getCeremony(entry).applyConfirmation(entry);
+      case Entry.VERIFIABLE_SHARE -> getCeremony(entry).applyVerifiableShare(entry);
       default -> {}
     }
     if (schedule.closed && !hadClosed) {
@@ -121,7 +122,7 @@ final class ElectionModel {
     if (!schedule.hasEmbargoEnded()) {
       embargoEndLogSize = entry.index() + 2;
       violations.require(
-          entry.getType() < Entry.DECRYPTION_SHARE || entry.getType() == Entry.OVERDUE,
+          entry.getType() < Entry.DECRYPTION_SHARE || entry.getType() > Entry.ACCUSATION,
           Check.DECRYPTION_UNDER_EMBARGO,
           entry);
     }

@@ -12,6 +12,7 @@ import org.mixvote.crypto.decryption.ThresholdDecryption;
 import org.mixvote.crypto.dkg.Complaint;
 import org.mixvote.crypto.dkg.Deal;
 import org.mixvote.crypto.dkg.DkgParameters;
+import org.mixvote.crypto.dkg.VerifiableShare;
 import org.mixvote.crypto.elgamal.Ciphertext;
 import org.mixvote.crypto.elgamal.CiphertextList;
 import org.mixvote.crypto.records.IndexRange;
@@ -25,6 +26,7 @@ import org.mixvote.election.state.cascade.Lease;
 import org.mixvote.election.state.cascade.LeaseRecord;
 import org.mixvote.election.state.cascade.Review;
 import org.mixvote.election.state.cascade.ReviewStatus;
+import org.mixvote.election.state.ceremony.Ceremony;
 import org.mixvote.election.verification.AuthorContexts;
 import org.mixvote.election.verification.BlobRecords;
 import org.mixvote.election.verification.CascadeVerifier;
@@ -53,14 +55,19 @@ final class CheatingProver extends ForwardingProver {
   /** An invalid deal has valid proofs, and shares that do not match its commitments. */
   @Override
   public Deal createDeal() {
+    Optional<Fault> lastShareFault = findFault(FaultMode.INVALID_LAST_SHARE);
+    if (lastShareFault.isPresent()) {
+      context.getHarness().confirmFault(lastShareFault.get());
+      return createCheatingDeal(getParameters().getMemberCount() - 1);
+    }
     Optional<Fault> fault = findFault(FaultMode.INVALID_DEAL);
     if (fault.isEmpty()) {
       return findFault(FaultMode.LATE_COMPLAINT).isPresent()
-          ? createSelfCheatingDeal()
+          ? createCheatingDeal(context.getSelf().index())
           : delegate.createDeal();
     }
     context.getHarness().confirmFault(fault.get());
-    DkgParameters parameters = context.getManifest().getDkgParameters(context.getSelf().role());
+    DkgParameters parameters = getParameters();
     Scalar secret = deriveSecret();
     return Deal.fromSecrets(
         parameters,
@@ -68,6 +75,21 @@ final class CheatingProver extends ForwardingProver {
         Collections.nCopies(parameters.threshold(), secret),
         Collections.nCopies(parameters.getMemberCount(), Scalar.ONE),
         secret);
+  }
+
+  /** A cheater that stays in the dealer set has no choice but to prove the valid share. */
+  @Override
+  public VerifiableShare createVerifiableShare(int recipientIndex) {
+    return findFault(FaultMode.INVALID_LAST_SHARE)
+            .or(() -> findFault(FaultMode.LATE_COMPLAINT))
+            .isPresent()
+        ? VerifiableShare.create(
+            getParameters(),
+            context.getSelf().index(),
+            recipientIndex,
+            deriveSecret(),
+            context.getKey().getSeed())
+        : delegate.createVerifiableShare(recipientIndex);
   }
 
   /** A late complainer first confirms the key. */
@@ -108,10 +130,10 @@ final class CheatingProver extends ForwardingProver {
   /** An invalid share is consistently computed and proved, but with another key share. */
   @Override
   public Optional<ProvenShare> createDecryptionShare(
-      Map<Integer, Deal> deals, CiphertextList list, IndexRange shard) {
+      Ceremony ceremony, CiphertextList list, IndexRange shard) {
     Optional<Fault> fault = findFault(FaultMode.INVALID_DECRYPTION_SHARE);
     if (fault.isEmpty()) {
-      return delegate.createDecryptionShare(deals, list, shard);
+      return delegate.createDecryptionShare(ceremony, list, shard);
     }
     Hash authorContext = AuthorContexts.computeContext(context.getManifest(), context.getSelf());
     ProvenShare share =
@@ -147,21 +169,21 @@ final class CheatingProver extends ForwardingProver {
     ElectionSnapshot snapshot = context.getSnapshot();
     return new RecordingProver(delegate, context)
         .createDecryptionShare(
-            snapshot.getCeremony(context.getSelf().role()).getDeals(),
+            snapshot.getCeremony(context.getSelf().role()),
             CiphertextList.decode(snapshot.cascade().orElseThrow().getInput()),
             shard)
         .orElseThrow();
   }
 
-  /** Returns a deal of a constant polynomial in which only the dealer's own share is invalid. */
-  private Deal createSelfCheatingDeal() {
-    DkgParameters parameters = context.getManifest().getDkgParameters(context.getSelf().role());
+  /** Returns a deal of a constant polynomial in which only the victim's share is invalid. */
+  private Deal createCheatingDeal(int victimIndex) {
+    DkgParameters parameters = getParameters();
     Scalar secret = deriveSecret();
     List<Scalar> coefficients =
         new ArrayList<>(Collections.nCopies(parameters.threshold(), Scalar.ZERO));
     coefficients.set(0, secret);
     List<Scalar> shares = new ArrayList<>(Collections.nCopies(parameters.getMemberCount(), secret));
-    shares.set(context.getSelf().index(), Scalar.ONE);
+    shares.set(victimIndex, Scalar.ONE);
     return Deal.fromSecrets(parameters, context.getSelf().index(), coefficients, shares, secret);
   }
 
@@ -182,6 +204,10 @@ final class CheatingProver extends ForwardingProver {
     Point vote =
         manifest.getAnswerCodec().encode(Collections.nCopies(manifest.getQuestions().size(), 1));
     return Ciphertext.encrypt(vote, electionKey, deriveSecret());
+  }
+
+  private DkgParameters getParameters() {
+    return context.getManifest().getDkgParameters(context.getSelf().role());
   }
 
   private Scalar deriveSecret() {

@@ -8,9 +8,11 @@ import org.mixvote.crypto.decryption.AggregateDecryption;
 import org.mixvote.crypto.decryption.AggregateShare;
 import org.mixvote.crypto.dkg.Complaint;
 import org.mixvote.crypto.dkg.Deal;
+import org.mixvote.crypto.dkg.VerifiableShare;
 import org.mixvote.crypto.records.RecordSource;
 import org.mixvote.crypto.shuffle.ProvenCommitment;
 import org.mixvote.crypto.shuffle.ShuffleFactors;
+import org.mixvote.election.state.ceremony.Ceremony;
 import org.mixvote.election.verification.BlobRecords;
 import org.mixvote.math.Point;
 import org.mixvote.trustee.prover.TrusteeProver;
@@ -31,13 +33,18 @@ abstract class ForwardingProver implements TrusteeProver {
 
   @Override
   public Optional<AggregateShare> createAggregateShare(
-      Map<Integer, Deal> deals, AggregateDecryption aggregate) {
-    return delegate.createAggregateShare(deals, aggregate);
+      Ceremony ceremony, AggregateDecryption aggregate) {
+    return delegate.createAggregateShare(ceremony, aggregate);
   }
 
   @Override
   public Deal createDeal() {
     return delegate.createDeal();
+  }
+
+  @Override
+  public VerifiableShare createVerifiableShare(int recipientIndex) {
+    return delegate.createVerifiableShare(recipientIndex);
   }
 
   @Override

@@ -1,16 +1,15 @@
 package org.mixvote.testkit.node;
 
-import java.util.Map;
 import java.util.Optional;
 import java.util.function.BiConsumer;
 import org.mixvote.common.Hash;
 import org.mixvote.crypto.decryption.ProvenShare;
-import org.mixvote.crypto.dkg.Deal;
 import org.mixvote.crypto.elgamal.CiphertextList;
 import org.mixvote.crypto.records.IndexRange;
 import org.mixvote.crypto.records.RecordSource;
 import org.mixvote.crypto.shuffle.ProvenShuffle;
 import org.mixvote.crypto.shuffle.ShuffleFactors;
+import org.mixvote.election.state.ceremony.Ceremony;
 import org.mixvote.testkit.fault.Operation;
 import org.mixvote.trustee.prover.ShuffleDraft;
 import org.mixvote.trustee.prover.TrusteeProver;
@@ -44,8 +43,8 @@ final class RecordingProver extends ForwardingProver {
 
   @Override
   public Optional<ProvenShare> createDecryptionShare(
-      Map<Integer, Deal> deals, CiphertextList list, IndexRange shard) {
-    Optional<ProvenShare> share = delegate.createDecryptionShare(deals, list, shard);
+      Ceremony ceremony, CiphertextList list, IndexRange shard) {
+    Optional<ProvenShare> share = delegate.createDecryptionShare(ceremony, list, shard);
     share.ifPresent(
         proven ->
             context.recordOrigin(

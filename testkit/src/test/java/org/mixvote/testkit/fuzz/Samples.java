@@ -76,6 +76,7 @@ final class Samples {
           new Address("127.0.0.1", 1),
           URI.create("http://127.0.0.1:1"),
           BLOCK,
+          ELECTION.createVerifiableShare(TrusteeId.ofMixer(0), 0).share(),
           new VoteStatement(VotePhase.ROUND_CHANGE, 1, 2, BLOCK.getHash(), 1),
           RollPart.create(HASH, 0, 2, _ -> CODE),
           MemoryBlob.of(1, ENTRY).getDescriptor(),

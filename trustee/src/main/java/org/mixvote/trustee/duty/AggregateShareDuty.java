@@ -57,6 +57,6 @@ public final class AggregateShareDuty implements Duty {
         context.pipeline().getDecryptionChecker(snapshot).getAggregate(claim);
     return context
         .prover()
-        .createAggregateShare(snapshot.getCeremony(context.self().role()).getDeals(), aggregate);
+        .createAggregateShare(snapshot.getCeremony(context.self().role()), aggregate);
   }
 }

@@ -1,5 +1,6 @@
 package org.mixvote.trustee.duty;
 
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
@@ -7,13 +8,18 @@ import org.mixvote.crypto.dkg.Complaint;
 import org.mixvote.crypto.dkg.Deal;
 import org.mixvote.election.entry.ComplaintMessage;
 import org.mixvote.election.entry.DealMessage;
+import org.mixvote.election.entry.VerifiableShareMessage;
 import org.mixvote.election.state.ElectionSnapshot;
 import org.mixvote.election.state.ceremony.Ceremony;
 import org.mixvote.election.state.ceremony.CeremonyPhase;
 
-/** Deals, checks the shares received, and then complains or confirms. */
+/**
+ * Deals, checks the shares received, and then complains or confirms. Proves its shares for absent
+ * members.
+ */
 public final class CeremonyDuty implements Duty {
   private final DutyContext context;
+  private final Map<Integer, VerifiableShareMessage> verifiableShares = new HashMap<>();
   private @Nullable DealMessage dealMessage;
   private Map<Integer, Deal> checkedDeals = Map.of();
   private List<Complaint> complaints = List.of();
@@ -43,6 +49,15 @@ public final class CeremonyDuty implements Duty {
     }
     if (complaints.isEmpty() && ceremony.canConfirm(context.self().index())) {
       context.publisher().publishMessage(ceremony.createConfirmation());
+    }
+    for (int recipientIndex : ceremony.listDueRecipients(context.self().index())) {
+      context
+          .publisher()
+          .publishMessage(
+              verifiableShares.computeIfAbsent(
+                  recipientIndex,
+                  index ->
+                      new VerifiableShareMessage(context.prover().createVerifiableShare(index))));
     }
   }
 

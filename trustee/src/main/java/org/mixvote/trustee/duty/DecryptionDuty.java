@@ -8,12 +8,12 @@ import java.util.Optional;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import org.mixvote.crypto.decryption.ProvenShare;
-import org.mixvote.crypto.dkg.Deal;
 import org.mixvote.crypto.elgamal.CiphertextList;
 import org.mixvote.election.entry.DecryptionShareMessage;
 import org.mixvote.election.entry.ShareShard;
 import org.mixvote.election.manifest.Manifest;
 import org.mixvote.election.state.ElectionSnapshot;
+import org.mixvote.election.state.ceremony.Ceremony;
 import org.mixvote.election.state.time.BoardClock;
 import org.mixvote.trustee.pipeline.DecryptionChecker;
 import org.slf4j.Logger;
@@ -84,11 +84,11 @@ public final class DecryptionDuty implements Duty {
 
   private boolean computeShard(ElectionSnapshot snapshot, CiphertextList sealedList, int shardIndex)
       throws InterruptedException {
-    Map<Integer, Deal> deals = snapshot.getCeremony(context.self().role()).getDeals();
+    Ceremony ceremony = snapshot.getCeremony(context.self().role());
     Optional<ProvenShare> share =
         context
             .prover()
-            .createDecryptionShare(deals, sealedList, snapshot.getShards().get(shardIndex));
+            .createDecryptionShare(ceremony, sealedList, snapshot.getShards().get(shardIndex));
     if (share.isEmpty()) {
       LOGGER.error("{} cannot decrypt: it was dealt an invalid share", context.self());
       hasKeyShare = false;

@@ -12,6 +12,7 @@ import org.mixvote.crypto.dkg.Complaint;
 import org.mixvote.crypto.dkg.Deal;
 import org.mixvote.crypto.dkg.DkgParameters;
 import org.mixvote.crypto.dkg.ShareRecipient;
+import org.mixvote.crypto.dkg.VerifiableShare;
 import org.mixvote.crypto.elgamal.CiphertextList;
 import org.mixvote.crypto.records.IndexRange;
 import org.mixvote.crypto.records.RecordSource;
@@ -24,6 +25,7 @@ import org.mixvote.crypto.shuffle.ShuffleSession;
 import org.mixvote.election.manifest.Manifest;
 import org.mixvote.election.participant.KeyFile;
 import org.mixvote.election.participant.TrusteeId;
+import org.mixvote.election.state.ceremony.Ceremony;
 import org.mixvote.election.verification.AuthorContexts;
 import org.mixvote.math.Point;
 import org.mixvote.math.Scalar;
@@ -36,6 +38,7 @@ public final class SeededProver implements TrusteeProver {
   private final ShareRecipient shareRecipient;
   private final Hash authorContext;
   private final ShuffleProver shuffleProver;
+  private final boolean canDropDeals;
   private Map<Integer, Deal> keyShareDeals = Map.of();
   private Optional<Scalar> keyShare = Optional.empty();
 
@@ -49,6 +52,7 @@ public final class SeededProver implements TrusteeProver {
     shareRecipient = new ShareRecipient(parameters, memberIndex, key.getDecryptionKey());
     authorContext = AuthorContexts.computeContext(manifest, self);
     shuffleProver = new ShuffleProver(session, seed);
+    canDropDeals = manifest.getRules().requiresVerifiableShares();
   }
 
   @Override
@@ -57,8 +61,13 @@ public final class SeededProver implements TrusteeProver {
   }
 
   @Override
+  public VerifiableShare createVerifiableShare(int recipientIndex) {
+    return Deal.createVerifiableShare(parameters, memberIndex, recipientIndex, seed);
+  }
+
+  @Override
   public List<Complaint> createComplaints(Map<Integer, Deal> deals) {
-    return shareRecipient.recoverKeyShare(deals).isPresent()
+    return !canDropDeals && shareRecipient.recoverKeyShare(deals).isPresent()
         ? List.of()
         : shareRecipient.createComplaints(deals);
   }
@@ -86,8 +95,8 @@ public final class SeededProver implements TrusteeProver {
 
   @Override
   public Optional<ProvenShare> createDecryptionShare(
-      Map<Integer, Deal> deals, CiphertextList sealedList, IndexRange shard) {
-    return recoverKeyShare(deals)
+      Ceremony ceremony, CiphertextList sealedList, IndexRange shard) {
+    return recoverKeyShare(ceremony)
         .map(
             secret ->
                 new ThresholdDecryption(sealedList.slice(shard))
@@ -96,13 +105,14 @@ public final class SeededProver implements TrusteeProver {
 
   @Override
   public Optional<AggregateShare> createAggregateShare(
-      Map<Integer, Deal> deals, AggregateDecryption aggregate) {
-    return recoverKeyShare(deals).map(secret -> aggregate.createShare(authorContext, secret));
+      Ceremony ceremony, AggregateDecryption aggregate) {
+    return recoverKeyShare(ceremony).map(secret -> aggregate.createShare(authorContext, secret));
   }
 
-  private synchronized Optional<Scalar> recoverKeyShare(Map<Integer, Deal> deals) {
+  private synchronized Optional<Scalar> recoverKeyShare(Ceremony ceremony) {
+    Map<Integer, Deal> deals = ceremony.getDeals();
     if (!deals.equals(keyShareDeals)) {
-      keyShare = shareRecipient.recoverKeyShare(deals);
+      keyShare = shareRecipient.recoverKeyShare(deals, ceremony.getVerifiableShares(memberIndex));
       keyShareDeals = Map.copyOf(deals);
     }
     return keyShare;

@@ -8,11 +8,13 @@ import org.mixvote.crypto.decryption.AggregateShare;
 import org.mixvote.crypto.decryption.ProvenShare;
 import org.mixvote.crypto.dkg.Complaint;
 import org.mixvote.crypto.dkg.Deal;
+import org.mixvote.crypto.dkg.VerifiableShare;
 import org.mixvote.crypto.elgamal.CiphertextList;
 import org.mixvote.crypto.records.IndexRange;
 import org.mixvote.crypto.records.RecordSource;
 import org.mixvote.crypto.shuffle.ProvenCommitment;
 import org.mixvote.crypto.shuffle.ShuffleFactors;
+import org.mixvote.election.state.ceremony.Ceremony;
 import org.mixvote.math.Point;
 
 /**
@@ -22,7 +24,13 @@ import org.mixvote.math.Point;
 public interface TrusteeProver {
   Deal createDeal();
 
-  /** Returns no complaint if and only if {@code deals} give this trustee a valid key share. */
+  /** Returns the share of {@link #createDeal} for {@code recipientIndex}. */
+  VerifiableShare createVerifiableShare(int recipientIndex);
+
+  /**
+   * Returns no complaint if and only if each key that can result from {@code deals} gives this
+   * trustee a valid key share.
+   */
   List<Complaint> createComplaints(Map<Integer, Deal> deals);
 
   ProvenCommitment proveCommitment();
@@ -34,11 +42,10 @@ public interface TrusteeProver {
   /** Re-encrypts and permutes. The caller may publish the result for one input per generation. */
   ShuffleDraft shuffleList(ShuffleFactors factors, CiphertextList input);
 
-  /** Returns empty if {@code deals} give this trustee no valid key share. */
+  /** Returns empty if {@code ceremony} gives this trustee no valid key share. */
   Optional<ProvenShare> createDecryptionShare(
-      Map<Integer, Deal> deals, CiphertextList sealedList, IndexRange shard);
+      Ceremony ceremony, CiphertextList sealedList, IndexRange shard);
 
-  /** Returns empty if {@code deals} give this trustee no valid key share. */
-  Optional<AggregateShare> createAggregateShare(
-      Map<Integer, Deal> deals, AggregateDecryption aggregate);
+  /** Returns empty if {@code ceremony} gives this trustee no valid key share. */
+  Optional<AggregateShare> createAggregateShare(Ceremony ceremony, AggregateDecryption aggregate);
 }

@@ -14,12 +14,15 @@ import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.SortedMap;
 import java.util.SortedSet;
+import java.util.TreeMap;
+import java.util.stream.IntStream;
 import org.mixvote.common.ByteWriter;
 import org.mixvote.common.Hash;
 import org.mixvote.crypto.dkg.CommitteeKey;
 import org.mixvote.crypto.dkg.Complaint;
 import org.mixvote.crypto.dkg.Deal;
 import org.mixvote.crypto.dkg.DkgParameters;
+import org.mixvote.crypto.dkg.VerifiableShare;
 import org.mixvote.election.entry.ConfirmationMessage;
 import org.mixvote.election.entry.Logged;
 import org.mixvote.election.manifest.Committee;
@@ -48,6 +51,12 @@ public final class Ceremony {
   private SortedMap<Integer, InvalidDeal> invalidDeals = Collections.emptySortedMap();
   private SortedSet<Integer> removedDealers = Collections.emptySortedSet();
   private SortedSet<Integer> confirmers = Collections.emptySortedSet();
+
+  /** By member index, then by dealer index. */
+  private SortedMap<Integer, SortedMap<Integer, VerifiableShare>> verifiableShares =
+      Collections.emptySortedMap();
+
+  private boolean hasTimedOut;
   private int round;
   private long stepStartTimeMs;
   private OptionalLong deadlineUptimeMs = OptionalLong.empty();
@@ -71,6 +80,8 @@ public final class Ceremony {
     invalidDeals = source.invalidDeals;
     removedDealers = source.removedDealers;
     confirmers = source.confirmers;
+    verifiableShares = source.verifiableShares;
+    hasTimedOut = source.hasTimedOut;
     round = source.round;
     stepStartTimeMs = source.stepStartTimeMs;
     deadlineUptimeMs = source.deadlineUptimeMs;
@@ -96,7 +107,41 @@ public final class Ceremony {
     return invalidDeals.keySet().stream()
         .anyMatch(
             dealerIndex ->
-                deals.containsKey(dealerIndex) && hasComplained(memberIndex, dealerIndex));
+                deals.containsKey(dealerIndex)
+                    && hasComplained(memberIndex, dealerIndex)
+                    && !getVerifiableShares(memberIndex).containsKey(dealerIndex));
+  }
+
+  /** Tells whether the key consists only of deals from which every member has a valid share. */
+  public boolean requiresVerifiableShares() {
+    return rules.requiresVerifiableShares() && committee.role() == Role.MIXER;
+  }
+
+  /** Returns the verifiable shares that are logged for the member, by dealer index. */
+  public SortedMap<Integer, VerifiableShare> getVerifiableShares(int memberIndex) {
+    return verifiableShares.getOrDefault(memberIndex, Collections.emptySortedMap());
+  }
+
+  /**
+   * Returns the members that need a verifiable share of the dealer and are not awaited to confirm.
+   */
+  public List<Integer> listDueRecipients(int dealerIndex) {
+    if (phase != CeremonyPhase.CONFIRMING || !deals.containsKey(dealerIndex)) {
+      return List.of();
+    }
+    return streamUnprovenRecipients(dealerIndex)
+        .filter(memberIndex -> hasTimedOut || !canConfirm(memberIndex))
+        .boxed()
+        .toList();
+  }
+
+  /** Rejects a verifiable share if no extension of this ceremony admits any. */
+  public void requireOpenToVerifiableShares() {
+    rejectIf(
+        !requiresVerifiableShares(),
+        UNAUTHORIZED,
+        () -> "no " + committee.role() + " may post a verifiable share in this election");
+    rejectIf(phase == CeremonyPhase.CONFIRMED, OBSOLETE, () -> "the key is confirmed");
   }
 
   /** Returns the dealers that a complaint has removed from the dealer set. */
@@ -164,7 +209,7 @@ public final class Ceremony {
             member ->
                 phase == CeremonyPhase.DEALING
                     ? canDeal(member.index())
-                    : canConfirm(member.index()))
+                    : canConfirm(member.index()) || !listDueRecipients(member.index()).isEmpty())
         .toList();
   }
 
@@ -212,8 +257,8 @@ public final class Ceremony {
         () -> "there is no " + committee.role() + " " + dealerIndex);
     rejectIf(
         !deals.containsKey(dealerIndex),
-        PREMATURE,
-        () -> "dealer " + dealerIndex + " has not dealt");
+        hasDealt(dealerIndex) ? OBSOLETE : PREMATURE,
+        () -> "dealer " + dealerIndex + " is not in the dealer set");
     rejectIf(
         hasComplained(complainer.index(), dealerIndex),
         DUPLICATE,
@@ -265,6 +310,45 @@ public final class Ceremony {
     return next.endStepIfDue(clock);
   }
 
+  /** Adds a share whose proof is verified. It stays valid in later rounds. */
+  public Ceremony withVerifiableShare(TrusteeId dealer, VerifiableShare share, BoardClock clock) {
+    requireOpenToVerifiableShares();
+    rejectIf(
+        !deals.containsKey(dealer.index()),
+        hasDealt(dealer.index()) ? OBSOLETE : PREMATURE,
+        () -> dealer + " is not in the dealer set");
+    SortedMap<Integer, VerifiableShare> memberShares = getVerifiableShares(share.memberIndex());
+    rejectIf(
+        memberShares.containsKey(dealer.index()),
+        DUPLICATE,
+        () -> dealer + " has already posted a verifiable share for member " + share.memberIndex());
+    rejectIf(
+        !share.matchesDeal(Objects.requireNonNull(deals.get(dealer.index()))),
+        INVALID_CONTENT,
+        () ->
+            "the share point of member %s contradicts the deal of %s"
+                .formatted(share.memberIndex(), dealer));
+    Ceremony next = new Ceremony(this);
+    next.verifiableShares =
+        ImmutableCollections.putEntry(
+            verifiableShares,
+            share.memberIndex(),
+            ImmutableCollections.putEntry(memberShares, dealer.index(), share));
+    return phase == CeremonyPhase.CONFIRMING ? next.endStepIfDue(clock) : next;
+  }
+
+  /**
+   * Streams the members whose share may be invalid. A removed dealer has cheated, and needs none.
+   */
+  private IntStream streamUnprovenRecipients(int dealerIndex) {
+    return IntStream.range(0, requiresVerifiableShares() ? committee.size() : 0)
+        .filter(
+            memberIndex ->
+                !confirmers.contains(memberIndex)
+                    && !removedDealers.contains(memberIndex)
+                    && !getVerifiableShares(memberIndex).containsKey(dealerIndex));
+  }
+
   private boolean isFinal() {
     return phase == CeremonyPhase.CONFIRMED && rules.isConfirmedKeyFinal();
   }
@@ -284,13 +368,15 @@ public final class Ceremony {
     confirmers = Collections.emptySortedSet();
     stepStartTimeMs = clock.timeMs();
     deadlineUptimeMs = OptionalLong.empty();
+    hasTimedOut = false;
     key = Optional.empty();
     return this;
   }
 
   /**
    * Ends dealing or confirming once all have taken part, or one timeout after the floor has and no
-   * earlier than the key deadline.
+   * earlier than the key deadline. Confirming also needs a floor of deals without an unproven
+   * share, and drops the others.
    */
   private Ceremony endStepIfDue(BoardClock clock) {
     int participantCount = phase == CeremonyPhase.DEALING ? deals.size() : confirmers.size();
@@ -299,13 +385,25 @@ public final class Ceremony {
     }
     long deadline = deadlineUptimeMs.orElse(clock.uptimeMs() + timeoutMs);
     deadlineUptimeMs = OptionalLong.of(deadline);
-    boolean hasTimedOut = clock.uptimeMs() >= deadline && clock.timeMs() >= rules.keyDeadlineMs();
-    if (!hasTimedOut && !getAwaitedMembers().isEmpty()) {
+    hasTimedOut = clock.uptimeMs() >= deadline && clock.timeMs() >= rules.keyDeadlineMs();
+    boolean hasEveryParticipant =
+        phase == CeremonyPhase.DEALING
+            ? dealLogIndexes.size() == committee.size()
+            : confirmers.size() == deals.size();
+    if (!hasTimedOut && !hasEveryParticipant) {
       return this;
     }
     if (phase == CeremonyPhase.DEALING) {
       return startStep(CeremonyPhase.CONFIRMING, clock);
     }
+    SortedMap<Integer, Deal> provenDeals = new TreeMap<>(deals);
+    provenDeals
+        .keySet()
+        .removeIf(dealerIndex -> streamUnprovenRecipients(dealerIndex).findAny().isPresent());
+    if (provenDeals.size() < committee.ceremonyFloor()) {
+      return this;
+    }
+    deals = Collections.unmodifiableSortedMap(provenDeals);
     phase = CeremonyPhase.CONFIRMED;
     stepStartTimeMs = clock.timeMs();
     key = Optional.of(CommitteeKey.combine(deals.values()));

@@ -25,6 +25,7 @@ public record Entry(int index, byte[] bytes) {
   public static final int AGGREGATE_SHARE = 0x2a;
   public static final int ACCUSATION = 0x2b;
   public static final int OVERDUE = 0x2c;
+  public static final int VERIFIABLE_SHARE = 0x2d;
 
   /** What follows the body of a trustee's entry: the first entry's hash and the signature. */
   public static final int TRAILER_SIZE = 32 + 64;

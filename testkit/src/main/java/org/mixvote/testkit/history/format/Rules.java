@@ -7,6 +7,7 @@ import java.time.OffsetDateTime;
 public record Rules(
     long keyDeadlineMs,
     boolean isConfirmedKeyFinal,
+    boolean requiresVerifiableShares,
     long outageThresholdMs,
     long suspensionWindowMs,
     boolean isFirstCounterRequired,
@@ -17,13 +18,14 @@ public record Rules(
     long censorshipMs = timeouts.required("censorship_timeout_ms").asLong();
     long skewMs = timeouts.required("clock_skew_ms").asLong();
     if (manifest.required("format_version").asInt() == 1) {
-      return new Rules(0, false, Long.MAX_VALUE, 0, false, 0);
+      return new Rules(0, false, false, Long.MAX_VALUE, 0, false, 0);
     }
     long roundMs = Math.max(censorshipMs, timeouts.required("round_timeout_ms").asLong());
     long tickIntervalMs = timeouts.required("tick_interval_ms").asLong();
     return new Rules(
         parseTime(manifest.requiredAt("/rules/key_deadline")),
         true,
+        manifest.required("rules").has("verifiable_shares"),
         Math.max(40_000, 2 * (skewMs + tickIntervalMs + leaderCount * roundMs)),
         manifest.requiredAt("/rules/suspension_window_ms").asLong(),
         true,
