@@ -46,9 +46,12 @@ class PlantedProofBugTest {
   void catchesFactorsReusedOnSecondInput() throws Exception {
     plantBug("ShuffleFactors", "writeUint32\\(generation\\)", "writeUint32(0)");
 
+    // The pause makes mixer 0 shuffle first. Otherwise both of its leases have the same input.
     JsonNode report =
         runScenario(
             """
+            {"phase": "voting", "time_ms": 0, "role": "mixer", "index": 1, "action": "pause",
+             "duration_ms": 15000},
             {"phase": "mixing", "role": "mixer", "index": 0, "action": "kill",
              "trigger": "before_publish"},
             {"phase": "mixing", "role": "mixer", "index": 0, "action": "restart",
