@@ -121,7 +121,7 @@ paths:
     post:
       operationId: submitEntry
       tags: [log]
-      summary: Log a reschedule or a reissue and return its receipt
+      summary: Log a reschedule, close confirmation, embargo extension or reissue and return its receipt
       description: Idempotent.
       parameters:
         - $ref: "#/components/parameters/LogSize"
@@ -230,7 +230,7 @@ paths:
       operationId: getVotingPage
       tags: [display]
       summary: Return the voting page
-      description: Served only with `--voting-page`.
+      description: Served only with `--serve-voting-page` or `--voting-page`.
       responses:
         "200": {$ref: "#/components/responses/Page"}
         default: {$ref: "#/components/responses/Failure"}
@@ -239,7 +239,7 @@ paths:
       operationId: getVotingPageByName
       tags: [display]
       summary: Return the voting page
-      description: Served only with `--voting-page`.
+      description: Served only with `--serve-voting-page` or `--voting-page`.
       responses:
         "200": {$ref: "#/components/responses/Page"}
         default: {$ref: "#/components/responses/Failure"}
@@ -248,7 +248,7 @@ paths:
       operationId: getPageConfiguration
       tags: [display]
       summary: Return the election id and the replicas' URLs for the voting page
-      description: Served only with `--voting-page`.
+      description: Served only with `--serve-voting-page` or `--voting-page`.
       responses:
         "200": {$ref: "#/components/responses/PageConfiguration"}
         default: {$ref: "#/components/responses/Failure"}
