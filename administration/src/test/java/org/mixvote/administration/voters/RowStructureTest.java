@@ -13,6 +13,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** No voter is lost or misread because of quotes, cell counts or headers. A tilde ends a line. */
 class RowStructureTest {
@@ -35,6 +36,16 @@ class RowStructureTest {
     assertThat(list.getFindings())
         .map(finding -> finding.substring(0, 16))
         .containsExactly("line 3: rejected", "line 6: rejected");
+  }
+
+  @Test
+  @ExpectedToFail("the row has a permitted cell count, and its values fit their columns")
+  void findsASplitCityInAListThatOmitsEmptyCells() throws IOException {
+    ImportedList list =
+        importText(
+            "id,name,street,city,ward~1,Ann,Way 1,Bern~2,Bob,Way 2,Sion~3,Eve,Way 3,Thun,Nord~4,Ida,Way 4,Biel,Bienne");
+
+    assertThat(list.getFindings()).anyMatch(finding -> finding.startsWith("line 5"));
   }
 
   @Test
