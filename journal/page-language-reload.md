@@ -6,6 +6,8 @@
 
 **Fix.** The tab keeps it in `sessionStorage` until Finish. Leaving it in the address would lose it at the next link to another section.
 
+A second tester (model) found that the first letter's tab kept it past Finish in another tab; that now deletes it too.
+
 **Cost.** None.
 
 **Test.** "a reload keeps the letter's language" in `web/test/screens/sessions.ts`.

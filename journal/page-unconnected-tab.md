@@ -9,6 +9,8 @@ afterwards it treated them as a fresh scan.
 **Fix.** A link with a voter number or a code stores a random token on arrival, which Finish and a sign-in delete. When the page
 connects, it drops those parameters if the token has changed or 10 minutes have passed.
 
+A second tester (model) found that a connection after 9 minutes started a new idle timeout. It now counts from the link's arrival.
+
 **Rejected.** Dropping them at the first failed connection makes every voter scan again after a short outage, and misses a tab that
 the phone suspends during its first attempt.
 

@@ -28,7 +28,8 @@ function ElectionPage({ parameters }: { parameters: URLSearchParams }) {
   const [board, setBoard] = useState<Board | "unconfigured">();
   const election = board instanceof Board ? board.election : undefined;
   const { problem, runTask } = useTask();
-  const getLink = useMemo(() => trackLink(parameters), [parameters]);
+  const arrivalTimeMs = useMemo(() => Date.now(), [parameters]);
+  const getLink = useMemo(() => trackLink(parameters, arrivalTimeMs), [parameters]);
   const link = useMemo(getLink, [getLink, board]);
 
   // The voter's choice precedes the letter's language, which precedes the browser's.
@@ -77,7 +78,7 @@ function ElectionPage({ parameters }: { parameters: URLSearchParams }) {
     }
     if (board === undefined) return <Heading>{getText("loading")}</Heading>;
     if (board === "unconfigured") return <SetupScreen parameters={parameters} />;
-    return <SectionRouter board={board} parameters={link} />;
+    return <SectionRouter board={board} parameters={link} arrivalTimeMs={arrivalTimeMs} />;
   }
 
   return (

@@ -8,11 +8,13 @@ const TOKEN_KEY = "link-token";
 const deviceArea = new StorageArea(() => localStorage);
 
 /** Returns a function that gives `parameters`, without the private ones once their session has ended. */
-export function trackLink(parameters: URLSearchParams): () => URLSearchParams {
+export function trackLink(
+  parameters: URLSearchParams,
+  arrivalTimeMs: number,
+): () => URLSearchParams {
   if (!PRIVATE_KEYS.some((key) => parameters.has(key))) return () => parameters;
   const readToken = () => deviceArea.readValues().get(TOKEN_KEY);
   const token = readToken() ?? Math.random().toString(36);
-  const arrivalTimeMs = Date.now();
   deviceArea.writeValue(TOKEN_KEY, token);
   return () =>
     readToken() === token && Math.abs(Date.now() - arrivalTimeMs) < IDLE_TIMEOUT_MS

@@ -15,11 +15,21 @@ const SECTIONS = new Map(
 );
 
 /** The page's own links name a section. Any other address may be another person's. */
-function listVisitEvents({ election }: Board, parameters: URLSearchParams): VoterEvent[] {
+function listVisitEvents(
+  { election }: Board,
+  parameters: URLSearchParams,
+  arrivalTimeMs: number,
+): VoterEvent[] {
   if (parameters.has("voter") || parameters.has("code")) {
     const codes = combineScannedCodes(election, parameters);
     parameters.delete("code");
-    return [{ type: "openLetter", form: { voterNumber: parameters.get("voter") ?? "", codes } }];
+    return [
+      {
+        type: "openLetter",
+        form: { voterNumber: parameters.get("voter") ?? "", codes },
+        arrivalTimeMs,
+      },
+    ];
   }
   if (parameters.has("tracking") || parameters.has("opening")) return [{ type: "input" }];
   if (!parameters.has("page")) return [{ type: "leave" }];
@@ -30,11 +40,16 @@ function listVisitEvents({ election }: Board, parameters: URLSearchParams): Vote
 export function SectionRouter({
   board,
   parameters,
+  arrivalTimeMs,
 }: {
   board: Board;
   parameters: URLSearchParams;
+  arrivalTimeMs: number;
 }) {
-  const visitEvents = useMemo(() => listVisitEvents(board, parameters), [parameters]);
+  const visitEvents = useMemo(
+    () => listVisitEvents(board, parameters, arrivalTimeMs),
+    [parameters],
+  );
   const voter = useVoter(board, visitEvents);
   const { clearCount, step } = voter.state;
   const arrivalClearCount = useMemo(() => clearCount, [parameters]);

@@ -25,7 +25,7 @@ export function registerSessionTests(testSite: SiteTest): void {
 
   testSite("finishing clears the first letter's tab and the storage", async (page, site) => {
     const [first = "", second = ""] = site.board.getCodes(1);
-    await page.goto(site.getVoter(1, [first]).url);
+    await page.goto(`${site.getVoter(1, [first]).url}&lang=en`);
     await waitForText(page, "You also need code 2");
     const secondTab = await page.context().newPage();
     await prepareBallot(secondTab, site.getVoter(1, ["", second]));
@@ -34,7 +34,8 @@ export function registerSessionTests(testSite: SiteTest): void {
     await waitForText(page, "This tab was cleared");
     for (const field of await page.getByRole("textbox").all())
       assert.equal(await field.inputValue(), "");
-    assert.equal(await secondTab.evaluate(() => localStorage.length + sessionStorage.length), 0);
+    for (const tab of [page, secondTab])
+      assert.equal(await tab.evaluate(() => localStorage.length + sessionStorage.length), 0);
   });
 
   testSite("finishing clears another tab if the browser denies storage", async (page, site) => {
@@ -76,6 +77,19 @@ export function registerSessionTests(testSite: SiteTest): void {
         assert.equal(await field.inputValue(), "");
     });
   }
+
+  testSite("a late connection does not restart the idle timeout", async (page, site) => {
+    const connection = new EventEmitter();
+    const connected = once(connection, "connected");
+    await page.route(/election\.json/, (route) => connected.then(() => route.fallback()));
+    await page.goto(site.getVoter(1).url);
+    await page.clock.setSystemTime(Date.now() + 400_000);
+    connection.emit("connected");
+    await waitForText(page, "Enter your voting codes");
+    assert.equal(await page.getByLabel("Voter number").inputValue(), "1");
+    await page.clock.setSystemTime(Date.now() + 601_000);
+    await waitForText(page, "after 10 minutes without input");
+  });
 
   testSite("a reload keeps the letter's language", async (page, site) => {
     await page.goto(`${site.getVoter(1).url}&lang=de`);

@@ -38,7 +38,11 @@ export function reduceVoterState(
     case "otherTabChanged":
       return clearState(state, "otherTab");
     case "openLetter":
-      return { ...clearState(state), step: { name: "codes", ...event.form }, idleDeadlineMs };
+      return {
+        ...clearState(state),
+        step: { name: "codes", ...event.form },
+        idleDeadlineMs: (event.arrivalTimeMs ?? nowMs) + IDLE_TIMEOUT_MS,
+      };
   }
   const step = reduceStep(state, event, nowMs);
   const next = reducePendingBallots(state, event, step);

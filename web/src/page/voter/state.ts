@@ -104,7 +104,7 @@ export type VoterEvent =
   // The voter's actions.
   | { type: "input" | "submit" | "revote" | "challenge" | "reencrypt" | "cast" }
   | { type: "stop" | "finish" | "leave" }
-  | { type: "openLetter"; form: CodeForm }
+  | { type: "openLetter"; form: CodeForm; arrivalTimeMs?: number }
   | { type: "editVoterNumber"; text: string }
   | { type: "editCode"; index: number; text: string }
   | { type: "answer"; answer: number }

@@ -45,6 +45,7 @@ function createStore(board: Board, onChange: (state: VoterState) => void): Voter
     },
     onChange(state) {
       if (state.step.name !== "codes") deleteScannedCodes();
+      if (state.notice?.cause === "otherTab") saveLetterLanguage(undefined);
       onChange(state);
     },
   });
