@@ -14,7 +14,9 @@ any other blob id for that shard as `plaintexts.mismatch`. No log changes its va
 and both verifiers judge them; an honest replica's verdict depends only on the shuffle and its own input. The report of an
 unfinished election listed no misconduct, although cheaters may be why it is unfinished. It now lists every false entry so far.
 
-**Cost.** The audit of an unfinished election also verifies its undecided proofs and its decryption. A `result.json` of version 2 that was exported earlier from such a board lacks the
-finding, so `audit --result` reports that difference until the result is exported again.
+**Cost.** The audit of an unfinished election also verifies its undecided proofs and its decryption.
+
+**Failed attempt.** At first, a `result.json` that was exported earlier from such a board failed `audit --result`, as a tester (model)
+found. A file without exactly the new kinds of finding now passes, and the check's detail says so (`PublishedResultTest`).
 
 **Test.** The samples `plaintexts-without-aggregate-shares`, `verdicts-on-voided-steps` and `unfinished-with-…`, in `SampleArchivesTest` and `verifier-agreement.test.ts`.

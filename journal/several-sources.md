@@ -18,7 +18,14 @@ By reading, two `archive` runs in one directory could delete each other's partia
 then. Reading everything between two checkpoints first: beside a mirror of the voting phase, that downloads the log twice. Only what
 follows the last ballot can differ between two finished copies.
 
+**Failed attempts,** found by a tester (model). Retries had no deadline, so a source that answered 503 slowly could delay an audit
+by 15 minutes; no attempt now starts after 30 s (`BoardSourceTest`). The end of the log was read and discarded, so its only
+source could still stop before the scan reached it; those bundles now stay in memory.
+
+**Open.** The blobs of accusations are too large to keep. If the only source of one that was logged after the outcome stops
+during an audit, that run fails, and a repeated one verifies.
+
 **Cost.** A silent or overloaded source delays an audit, an archive, a lookup in the whole log and each poll of `--follow`, by up to
-a minute. With different checkpoints, the entries after the last ballot are read twice.
+a minute. With different checkpoints, the entries after the last ballot stay in memory.
 
 **Tests.** `SeveralSourcesTest`, `AuditorCommandsTest`, and "after a mirror's update" in `verifier-files.test.ts`.

@@ -65,6 +65,7 @@ class AuditorCommandsTest {
         "audit --state-file ./auditor/archive/state.json",
         "audit --state-file ./link/0/state.json",
         "archive --output-directory ./auditor/archive/copies/first",
+        "export verificatum --output-directory ./auditor/archive/shuffles",
         "export result --output-directory ./auditor/archive/result"
       })
   void outputInsideAnArchiveIsRefused(String command) throws IOException {

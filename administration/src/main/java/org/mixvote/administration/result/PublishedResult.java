@@ -17,6 +17,7 @@ import org.mixvote.audit.source.BoardReader;
 import org.mixvote.audit.source.TiledLog;
 import org.mixvote.common.MalformedDataException;
 import org.mixvote.common.VerificationException;
+import org.mixvote.election.entry.Logged;
 import org.mixvote.election.json.Constraints;
 import org.mixvote.election.json.DocumentFiles;
 import org.mixvote.election.json.Json;
@@ -28,6 +29,7 @@ import org.mixvote.tlog.checkpoint.CertifiedCheckpoint;
 /** The {@code result.json} that officials published, for comparison with an audited board. */
 public final class PublishedResult {
   private static final String CHECK_NAME = "published";
+  private static final String MISMATCH_RULE = "plaintexts.mismatch";
   private static final String VERSION_KEY = "format_version";
 
   /** The keys that version 1 shares with the current one. */
@@ -47,7 +49,7 @@ public final class PublishedResult {
           "shuffle_count");
 
   /** The rules whose findings the exporter of version 1 did not list. */
-  private static final Set<String> LATER_RULES = Set.of("dkg.share", "plaintexts.mismatch");
+  private static final Set<String> LATER_RULES = Set.of("dkg.share", MISMATCH_RULE);
 
   private final Path file;
   private final ObjectNode document;
@@ -69,21 +71,23 @@ public final class PublishedResult {
     ObjectNode audited = Json.decode(Json.encode(ResultDocument.from(election)), ObjectNode.class);
     boolean isVersion1 = document.path(VERSION_KEY).intValue() == 1 && hasVersion1Export(election);
     try {
+      String remark = "";
       if (isVersion1) {
         convertToVersion1(audited, election, source);
+        if (!audited.path("misconduct").isEmpty()) {
+          remark =
+              "; of its misconduct, authors and log entries are compared, but not the explanations";
+        }
+      } else if (removeLaterFindings(audited, election)) {
+        remark =
+            "; like an export before release 0.2.0, it lacks this report's findings of plaintexts.mismatch and on voided shuffles' verdicts";
       }
       List<String> differences = listDifferences("$", document, audited);
       if (!differences.isEmpty()) {
         throw new VerificationException(
             "result.published", "in %s, %s".formatted(file, String.join("; ", differences)));
       }
-      return AuditCheck.ofSuccess(
-          CHECK_NAME,
-          file
-              + " agrees with the board"
-              + (isVersion1 && !audited.path("misconduct").isEmpty()
-                  ? "; of its misconduct, authors and log entries are compared, but not the explanations"
-                  : ""));
+      return AuditCheck.ofSuccess(CHECK_NAME, file + " agrees with the board" + remark);
     } catch (MalformedDataException failure) {
       return AuditCheck.ofFailure(
           CHECK_NAME,
@@ -91,6 +95,35 @@ public final class PublishedResult {
     } catch (IOException | VerificationException failure) {
       return AuditCheck.ofFailure(CHECK_NAME, failure);
     }
+  }
+
+  /**
+   * Removes the findings that exporters before release 0.2.0 did not list, if the file lacks that
+   * many. Returns whether it removed any.
+   */
+  private boolean removeLaterFindings(ObjectNode audited, AuditedElection election) {
+    List<Long> voidedVerdictIndexes =
+        election.outcomeSnapshot().cascade().stream()
+            .flatMap(cascade -> cascade.getVoidedReviews().stream())
+            .flatMap(review -> review.verdicts().stream())
+            .map(Logged::logIndex)
+            .toList();
+    List<Misconduct> findings = election.outcomeTranscript().misconduct();
+    ArrayNode earlierFindings = audited.arrayNode();
+    for (int index = 0; index < findings.size(); index++) {
+      Misconduct finding = findings.get(index);
+      if (!finding.checkName().equals(MISMATCH_RULE)
+          && !voidedVerdictIndexes.contains(finding.logIndex())) {
+        earlierFindings.add(audited.path("misconduct").get(index));
+      }
+    }
+    boolean isEarlierExport =
+        earlierFindings.size() < findings.size()
+            && earlierFindings.size() == document.path("misconduct").size();
+    if (isEarlierExport) {
+      audited.set("misconduct", earlierFindings);
+    }
+    return isEarlierExport;
   }
 
   /**

@@ -17,6 +17,7 @@ import org.mixvote.audit.AuditCheck;
 import org.mixvote.audit.AuditedElection;
 import org.mixvote.client.audit.Audit;
 import org.mixvote.client.board.BoardSource;
+import org.mixvote.crypto.records.RecordCodec;
 import org.mixvote.election.json.Json;
 import org.mixvote.election.manifest.ManifestBuilder;
 import org.mixvote.election.participant.TrusteeId;
@@ -26,6 +27,8 @@ import org.mixvote.election.testing.ElectionDriver;
 import org.mixvote.election.testing.TestArchive;
 import org.mixvote.election.testing.TestElection;
 import org.mixvote.election.verification.ProvingTrustees;
+import org.mixvote.math.Point;
+import org.mixvote.math.PointArray;
 import org.mixvote.tlog.blob.BlobReference;
 
 /** A published file of version 1, for a board with one false accusation. */
@@ -36,6 +39,7 @@ class PublishedResultTest {
   private ObjectNode currentExport;
   private ObjectNode version1Export;
   private String unfinishedCheckpoint;
+  private boolean hasLateFalsePlaintexts;
 
   @Test
   void comparesEveryKeyOfVersion1() throws IOException {
@@ -80,6 +84,25 @@ class PublishedResultTest {
     assertThat(compareFile(file -> file.removeAll().setAll(currentExport)).passed()).isTrue();
   }
 
+  @Test
+  void acceptsAnEarlierExportOfVersion2WithoutLaterFindings() throws IOException {
+    hasLateFalsePlaintexts = true;
+    runElection(UnaryOperator.identity());
+    assertThat(currentExport.requiredAt("/misconduct/1").asText()).contains("plaintexts.mismatch");
+
+    AuditCheck earlier =
+        compareFile(file -> replaceWithCurrentExport(file).withArray("misconduct").remove(1));
+    assertThat(earlier.passed()).as("%s", earlier).isTrue();
+    assertThat(earlier.detail()).contains("lacks this report's findings");
+    assertDifference(
+        file -> replaceWithCurrentExport(file).withArray("misconduct").remove(0),
+        "$.misconduct[0]");
+  }
+
+  private ObjectNode replaceWithCurrentExport(ObjectNode file) {
+    return file.removeAll().setAll(currentExport.deepCopy());
+  }
+
   private void assertDifference(Consumer<ObjectNode> edit, String expectedText) throws IOException {
     AuditCheck check = compareFile(edit);
     assertThat(check.passed()).as("%s", check).isFalse();
@@ -95,7 +118,11 @@ class PublishedResultTest {
 
   private void runElection(UnaryOperator<ManifestBuilder> settings) throws IOException {
     TestElection keys =
-        new TestElection(1, 1, 4, builder -> settings.apply(builder.setMinimumBallotCount(3)));
+        new TestElection(
+            hasLateFalsePlaintexts ? 4 : 1,
+            1,
+            4,
+            builder -> settings.apply(builder.setMinimumBallotCount(3)));
     ElectionDriver driver = new ElectionDriver(keys);
     ProvingTrustees trustees = new ProvingTrustees(keys, driver);
     Path archiveDirectory = directory.resolve("archive");
@@ -108,6 +135,12 @@ class PublishedResultTest {
     trustees.runHonestSteps(0, 1);
     trustees.decryptHonestly(keys.getManifest().getTrustees());
     trustees.postAccusation(TrusteeId.ofReplica(0), TrusteeId.ofMixer(0), 0);
+    if (hasLateFalsePlaintexts) {
+      trustees.postPlaintexts(
+          TrusteeId.ofReplica(3),
+          0,
+          _ -> RecordCodec.encodePoints(PointArray.of(List.of(Point.GENERATOR))));
+    }
     trustees.certifyTally(new Tally(3, 0, List.of(new QuestionTally(List.of(3L, 0L), 0))));
     for (BlobReference reference : driver.getSnapshot().blobs()) {
       archive.writeBlob(trustees.openBlob(reference));

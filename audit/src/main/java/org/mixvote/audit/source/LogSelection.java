@@ -83,7 +83,7 @@ public record LogSelection(TiledLog log, List<String> warnings) {
         index >= earlierSize / Tile.FULL_WIDTH;
         index--) {
       Tile tile = Tile.of(0, index, logSize);
-      List<byte[]> entries = log.readBundle(tile);
+      List<byte[]> entries = log.retainBundle(tile);
       int skippedCount = Math.clamp(earlierSize - tile.getStartIndex(), 0, entries.size());
       for (byte[] entry : entries.subList(skippedCount, entries.size()).reversed()) {
         if (BallotEntry.isBallot(entry)) {

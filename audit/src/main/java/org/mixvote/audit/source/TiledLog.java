@@ -40,8 +40,10 @@ public final class TiledLog {
   private final BoardReader source;
   private final CertifiedCheckpoint checkpoint;
 
-  /** The partial tiles, and those above level 0: one for every 65,536 entries. */
+  /** The partial and retained tiles, and those above level 0: one for every 65,536 entries. */
   private final Map<Tile, List<Hash>> cachedTiles;
+
+  private final Map<Tile, List<byte[]>> retainedBundles = new ConcurrentHashMap<>();
 
   private TiledLog(
       BoardReader source, CertifiedCheckpoint checkpoint, Map<Tile, List<Hash>> partialTiles) {
@@ -153,10 +155,22 @@ public final class TiledLog {
 
   /** Returns the entries under {@code tile}, which must have its width at this checkpoint. */
   public List<byte[]> readBundle(Tile tile) throws IOException {
+    List<byte[]> retainedEntries = retainedBundles.get(tile);
+    if (retainedEntries != null) {
+      return retainedEntries;
+    }
     List<Hash> leafHashes = readHashes(tile);
     return source.callCacheOrAnyCopy(
         copy ->
             WiderTiles.loadTileOrPrefix(copy, tile, wider -> readBundle(copy, wider, leafHashes)));
+  }
+
+  /** Like {@link #readBundle}, and keeps the bundle and its hashes, whose only source may stop. */
+  List<byte[]> retainBundle(Tile tile) throws IOException {
+    cachedTiles.put(tile, readHashes(tile));
+    List<byte[]> entries = readBundle(tile);
+    retainedBundles.put(tile, entries);
+    return entries;
   }
 
   /** Authenticates as many entries as there are {@code leafHashes}. */

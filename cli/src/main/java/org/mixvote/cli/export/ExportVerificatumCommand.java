@@ -13,6 +13,7 @@ import org.mixvote.audit.AuditReport;
 import org.mixvote.audit.AuditedElection;
 import org.mixvote.cli.ElectionIdOption;
 import org.mixvote.cli.ExitStatus;
+import org.mixvote.cli.OutputFiles;
 import org.mixvote.cli.OutputOptions;
 import org.mixvote.cli.UsageException;
 import org.mixvote.client.audit.Audit;
@@ -50,6 +51,7 @@ final class ExportVerificatumCommand implements Callable<Integer> {
 
   @Override
   public Integer call() throws IOException {
+    OutputFiles.requireOutsideArchive(outputDirectory);
     requireEmptyOutputDirectory();
     try (BoardSource source = BoardSource.openDirectory(archiveDirectory)) {
       output.printProgress("Auditing " + archiveDirectory);

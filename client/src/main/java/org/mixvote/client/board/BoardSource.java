@@ -5,10 +5,12 @@ import java.io.IOException;
 import java.io.InterruptedIOException;
 import java.net.URI;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.function.BooleanSupplier;
 import java.util.stream.Stream;
 import org.mixvote.audit.source.BoardCopy;
 import org.mixvote.audit.source.BoardReader;
@@ -143,13 +145,22 @@ public final class BoardSource extends BoardReader implements AutoCloseable {
         () ->
             faultCount > 0
                 ? copies.callFastest(call::callCopy)
-                : copies.callFastestOfAll(call::callCopy));
+                : copies.callFastestOfAll(call::callCopy),
+        () -> false);
   }
 
   @Override
   protected <T> Responses<T> callAllCopies(CopyCall<T> call) throws IOException {
-    // Each copy gets the attempts that it would get as the only one.
-    return copies.callAll(copy -> retryCall(() -> call.callCopy(copy)));
+    return callAllCopies(call, HttpCopy.REQUEST_TIMEOUT);
+  }
+
+  /**
+   * Retries each copy as if it were the only one, but starts no attempt after {@code retryTimeout}.
+   */
+  <T> Responses<T> callAllCopies(CopyCall<T> call, Duration retryTimeout) throws IOException {
+    long deadlineNanos = System.nanoTime() + retryTimeout.toNanos();
+    return copies.callAll(
+        copy -> retryCall(() -> call.callCopy(copy), () -> System.nanoTime() - deadlineNanos >= 0));
   }
 
   @Override
@@ -169,14 +180,16 @@ public final class BoardSource extends BoardReader implements AutoCloseable {
     return callAnyCopy(call);
   }
 
-  private <T> T retryCall(Attempt<T> attempt) throws IOException {
+  private <T> T retryCall(Attempt<T> attempt, BooleanSupplier isExpired) throws IOException {
     for (int attemptCount = 1; ; attemptCount++) {
       try {
         return attempt.readCopies();
       } catch (InterruptedIOException exception) {
         throw exception;
       } catch (IOException exception) {
-        if (isOverloaded(exception) && attemptCount < MAXIMUM_OVERLOAD_ATTEMPT_COUNT) {
+        if (isExpired.getAsBoolean()) {
+          throw exception;
+        } else if (isOverloaded(exception) && attemptCount < MAXIMUM_OVERLOAD_ATTEMPT_COUNT) {
           Futures.sleep(HttpStatusException.RETRY_AFTER);
         } else if (members.stream().noneMatch(HttpCopy.class::isInstance)
             || attemptCount >= MAXIMUM_NETWORK_ATTEMPT_COUNT) {

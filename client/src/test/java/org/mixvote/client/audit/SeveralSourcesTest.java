@@ -15,6 +15,7 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -22,6 +23,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import org.mixvote.audit.AuditReport;
 import org.mixvote.audit.source.BoardCopy;
 import org.mixvote.audit.source.DirectoryCopy;
@@ -106,6 +108,37 @@ class SeveralSourcesTest {
     BoardSource source = BoardSource.fromCopies(List.of(openCopy("longer"), openCopy("finished")));
 
     assertThat(auditSource(source).misconduct()).hasSize(1);
+  }
+
+  @Test
+  void longerSourceMayStopDuringTheAudit() throws IOException {
+    assertThat(auditWithStoppingSource("wider").getFailure()).isEmpty();
+  }
+
+  @Test
+  @ExpectedToFail("The blob of an accusation that only the stopped source has is read again")
+  void onlySourceOfALateAccusationMayStopDuringTheAudit() throws IOException {
+    assertThat(auditWithStoppingSource("longer").getFailure()).isEmpty();
+  }
+
+  /** The source {@code name} stops once the audit has selected its checkpoint and scans the log. */
+  private static AuditReport auditWithStoppingSource(String name) throws IOException {
+    AtomicBoolean hasStopped = new AtomicBoolean();
+    AtomicInteger tailReadCount = new AtomicInteger();
+    ReadHook stopper = path -> hasStopped.compareAndSet(false, path.equals("tile/entries/000"));
+    BoardCopy stopping =
+        openCopy(
+            name,
+            path -> {
+              stopper.beforeRead(path);
+              // With read-ahead, a second read of the last bundle can precede that of the first.
+              boolean isRepeated =
+                  path.contains("entries/001") && tailReadCount.incrementAndGet() > 1;
+              if (hasStopped.get() || isRepeated) {
+                throw new IOException("the source has stopped");
+              }
+            });
+    return auditSource(BoardSource.fromCopies(List.of(stopping, openCopy("finished", stopper))));
   }
 
   @Test
