@@ -18,13 +18,17 @@ and no cut-off. A mixer posts `Ready` before it computes its factors. `TransferW
 | Longer turns, in proportion to the list | Not built: every silent mixer would cost the worst honest step, and any fixed speed omits a slower mixer |
 | Link probes and waivers | Not built: a probe before the close says nothing about a restart or a predecessor |
 | Heartbeats alone | Built first. The lease was kept, but the upload failed three times in a row: 21 chunks shared the link and all exceeded their 30 s timeout |
-| Heartbeats and transfer windows | Chosen. `run-slow-mixer starved` (2 Mbit/s, no traffic with other mixers): all 5 mixers shuffled, 240 s from close to tally |
+| Heartbeats and transfer windows | Chosen. `run-slow-mixer starved` (2 Mbit/s, no traffic with other mixers): all 5 mixers shuffled, 240 s from close to tally. `restart` (empty disk): all 5, 315 s |
 
 **Cost.** A mixer that sends heartbeats and never shuffles delays the count by 17 minutes; 13 of them by 3.7 hours, where the bound was 10 minutes.
 Without the deadline, each silent mixer costs both turns. Replicas shuffle after the last mixer instead of in between.
 
 **Limits.** A mixer that needs more than the budget, or is down for longer than its turns and the grace, is still omitted. A stored
 manifest keeps its deadline and cut-off, which are state rules: there, a mixer whose first `Ready` is more than the grace late can still be omitted.
+
+**Open, found by a tester (model).** In a stored manifest with a deadline, the fix is also a regression: one mixer's extension passed the deadline of 420 s, and a
+ready mixer with only a second turn was omitted, which the previous release let shuffle. Ending extensions for such a mixer is untried; a colluder's
+waiver could then remove a slow honest holder again. At 400 kbit/s no download completes, probably because hedged requests bypass the window.
 
 **Tests.** `OverdueDutyTest`, `MixerExtensionsTest`, `SlowMixerCoalitionTest` (honest steps of up to 500 s), `TransferWindowTest`; the scenarios
 `mixer-needs-longer-than-both-turns` and `mixers-restart-in-their-turns`; `testkit/run-slow-mixer`.
