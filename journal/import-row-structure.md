@@ -15,3 +15,7 @@
 - **Cost.** A lone short row whose cells would fit either way is now rejected. In a list that omits empty cells, a shift between columns
   of the same shape, such as two of words, is not detected.
 - **Test.** `RowStructureTest`.
+
+**Second regression.** A tester (model) found mass rejections in sorted lists with quoted names such as `"Lee, Ann"`, or a space before each city:
+any separator followed by a space counted as a split. An empty cell, and a column that often has such a space, no longer do
+(`acceptsASortedListWithSpacesAfterSeparators`). In lists that omit empty cells, a missing cell and some splits still pass without a finding.

@@ -27,6 +27,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import org.mixvote.administration.proposal.ProposalFiles;
 import org.mixvote.board.storage.RocksBoardStore;
 import org.mixvote.board.storage.StoreOwner;
@@ -278,6 +279,37 @@ class CompatibilityTest {
     assertResubmission(POSTPONE_COMMAND.replace("NAME", "postponement"), "postponement.receipt");
   }
 
+  @Test
+  void reissueGetsItsReceiptFromOneReachableReplica() throws Exception {
+    String urls = listOneWorkingUrl(startReplicas("data"));
+
+    CommandResult result =
+        runCommand(
+            "reissue submit ./public/reissue.json --signature ./public/reissue-registrar-0.bin ./public/reissue-registrar-1.bin --receipt ./new.receipt --timeout 10 --replica "
+                + urls
+                + ID_OPTION);
+
+    assertThat(result.assertSuccess().output()).contains("may have superseded it");
+    assertThat(fixture.resolvePath("new.receipt")).isNotEmptyFile();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "one replica's schedule is discarded",
+      withExceptions = AssertionError.class)
+  void supersededPostponementIsNotInEffectAtOneReachableReplica() throws Exception {
+    String urls = listOneWorkingUrl(startReplicas("data"));
+
+    CommandResult result =
+        runCommand(
+            POSTPONE_COMMAND.replace("NAME", "postponement")
+                + " --receipt ./new.receipt --timeout 10 --replica "
+                + urls
+                + ID_OPTION);
+
+    assertThat(result.output()).doesNotContain("in effect");
+  }
+
   /** The trustees must derive the secrets behind their logged deals and commitments again. */
   @Test
   void electionWithOpenPollsRunsToItsResult() throws Exception {
@@ -414,6 +446,10 @@ class CompatibilityTest {
     try (InputStream body = replicaUrl.resolve(ElectionStatus.PATH).toURL().openStream()) {
       return ElectionStatus.fromJson(body.readAllBytes());
     }
+  }
+
+  private static String listOneWorkingUrl(AddressBook addresses) {
+    return "%1$s,%1$s/absent".formatted(addresses.getPublicUrls().getFirst());
   }
 
   private CommandResult runCommand(String command) {

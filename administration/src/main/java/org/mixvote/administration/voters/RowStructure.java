@@ -28,6 +28,9 @@ final class RowStructure {
   private final ColumnProfile profile;
   private final ColumnProfile shortRowProfile;
 
+  /** The columns whose cells often follow a space, which then indicates no split. */
+  private final List<Integer> paddedIndexes;
+
   /** {@code sample} has the list's first rows. */
   RowStructure(VoterColumns columns, int minimumCellCount, List<CsvReader.Row> sample) {
     this.minimumCellCount = minimumCellCount;
@@ -66,6 +69,14 @@ final class RowStructure {
                 .count()
             > 1;
     shortRowProfile = new ColumnProfile(shortRows, header.names().size());
+    paddedIndexes =
+        IntStream.range(0, header.names().size())
+            .filter(
+                index ->
+                    rows.stream().filter(row -> followsSpace(row, index)).count()
+                        > Math.max(1, rows.size() / 20))
+            .boxed()
+            .toList();
   }
 
   /** Describes why the cells of {@code row} cannot be matched to the columns. */
@@ -157,7 +168,10 @@ final class RowStructure {
           shortRowProfile.scoreCell(nextCell, index) - shortRowProfile.scoreCell(cell, index);
       if (!nextCell.isEmpty()
           && (shapeGain > 1
-              || (valueGain > 0 && followsSpace(row, index) && !followsSpace(row, index + 1)))) {
+              || (valueGain > 0
+                  && !paddedIndexes.contains(index)
+                  && followsSpace(row, index)
+                  && !followsSpace(row, index + 1)))) {
         return true;
       }
     }
@@ -166,7 +180,8 @@ final class RowStructure {
 
   /** A comma in prose is followed by a space, as in "Roy, Jr.". */
   private boolean followsSpace(CsvReader.Row row, int index) {
-    return row.lines().getFirst().contains(header.separator() + " " + row.getCell(index));
+    return !row.getCell(index).isEmpty()
+        && row.lines().getFirst().contains(header.separator() + " " + row.getCell(index));
   }
 
   private boolean lacksLastValue(CsvReader.Row row) {

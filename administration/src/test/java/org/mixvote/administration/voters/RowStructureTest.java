@@ -169,6 +169,40 @@ class RowStructureTest {
     assertThat(importText(text.toString()).ids()).hasSize(2000);
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"Ann,Way 1,Rear, ", "\"Lee, Ann\",Way 1,,"})
+  void acceptsASortedListWithSpacesAfterSeparators(String cells) throws IOException {
+    StringBuilder text = new StringBuilder("id,name,address,address 2,city,birthplace");
+    for (int index = 0; index < 2000; index++) {
+      text.append(
+          "~%s,%s%s%s"
+              .formatted(
+                  index,
+                  index % 7 == 0 ? cells.replace(",,", ",Rear,") : cells,
+                  index < 1000 ? "Bern" : "Sion",
+                  index % 2 == 0 ? "" : index < 1000 ? ",Sion" : ",Bern"));
+    }
+
+    assertThat(importText(text.toString()).ids()).hasSize(2000);
+  }
+
+  @Test
+  @ExpectedToFail("the note restores the usual cell count, and is read as the status")
+  void findsAMissingCellInAListThatOmitsEmptyCells() throws IOException {
+    StringBuilder text = new StringBuilder("id,name,address,zip,city,Status,note");
+    for (int index = 0; index < 2000; index++) {
+      text.append(
+          "~%s,Ann,%s3011,Bern,Active%s"
+              .formatted(
+                  index,
+                  index == 1500 ? "" : "Way " + index + ",",
+                  index % 5 == 0 ? ",gate code" : ""));
+    }
+
+    assertThat(importText(text.toString()).getFindings())
+        .anyMatch(finding -> finding.startsWith("line 1502"));
+  }
+
   @Test
   void acceptsAppendedRowsWithAnotherSeparator() throws IOException {
     assertThat(

@@ -220,7 +220,17 @@ final class ProposalSteps {
           ProposalFiles.assembleEntry((Proposal<?>) proposal, manifest, signatureFiles);
       try (ProposalClient client = openClient(manifest, board)) {
         Receipt receipt = client.submitEntry(entry);
-        ReceiptNotes notes = fetchNotes(proposal, entry, manifest, client, voterClient);
+        ReceiptNotes notes;
+        try {
+          notes = fetchNotes(proposal, entry, manifest, client, voterClient);
+        } catch (IOException failure) {
+          DurableFiles.createFile(receiptFile, receipt.toText(manifest.getLogIdentity()));
+          output.printResult(
+              Map.of("log_index", receipt.getIndex()),
+              "The change is log entry %s, with the receipt %s. Too few replicas answered to tell its state, so a later change may have superseded it: %s"
+                  .formatted(receipt.getIndex(), receiptFile, failure.getMessage()));
+          return ExitStatus.SUCCESS;
+        }
         String text =
             new String(receipt.toText(manifest.getLogIdentity()), StandardCharsets.UTF_8)
                 + notes.formatLines();
