@@ -26,9 +26,13 @@ Without the deadline, each silent mixer costs both turns. Replicas shuffle after
 **Limits.** A mixer that needs more than the budget, or is down for longer than its turns and the grace, is still omitted. A stored
 manifest keeps its deadline and cut-off, which are state rules: there, a mixer whose first `Ready` is more than the grace late can still be omitted.
 
-**Open, found by a tester (model).** In a stored manifest with a deadline, the fix is also a regression: one mixer's extension passed the deadline of 420 s, and a
-ready mixer with only a second turn was omitted, which the previous release let shuffle. Ending extensions for such a mixer is untried; a colluder's
-waiver could then remove a slow honest holder again. At 400 kbit/s no download completes, probably because hedged requests bypass the window.
+**Regression, found by a tester (model).** In a stored manifest, one mixer's extension passed the deadline of 420 s, and a ready mixer with only a second
+turn was omitted, which the previous release let shuffle. Extensions now end after half of the deadline while such a mixer waits
+(`extensionLeavesHalfOfADeadlineToAMixerWithOnlyASecondTurn`; not rerun on processes). Ending them at once would let a colluder's waiver remove a slow holder.
+A staller can still use up that half, so a version 2 deadline remains a way to omit a mixer.
+
+**Open.** At 400 kbit/s no download completes, probably because hedged requests bypass the window. The existing scenarios' stallers send no
+heartbeats, so no run on processes exhausts the budget.
 
 **Tests.** `OverdueDutyTest`, `MixerExtensionsTest`, `SlowMixerCoalitionTest` (honest steps of up to 500 s), `TransferWindowTest`; the scenarios
 `mixer-needs-longer-than-both-turns` and `mixers-restart-in-their-turns`; `testkit/run-slow-mixer`.

@@ -59,7 +59,7 @@ public final class MixerExtensions {
     // Without a later turn, a holder that restarts gets as much time as an absent mixer.
     long timeoutMs =
         isSecondTurnCertain ? lease.durationMs() : Math.max(lease.durationMs(), rules.graceMs());
-    return tryExtendWait(lease.holder(), timeoutMs);
+    return !cascade.isSecondTurnAtRisk() && tryExtendWait(lease.holder(), timeoutMs);
   }
 
   /**

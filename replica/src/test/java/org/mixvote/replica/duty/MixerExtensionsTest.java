@@ -63,6 +63,20 @@ class MixerExtensionsTest {
   }
 
   @Test
+  void extensionLeavesHalfOfADeadlineToAMixerWithOnlyASecondTurn() {
+    closePolls(TestElection.CASCADE_WITH_DEADLINE, GRACE_MS);
+    driver.postReady(SLOW_MIXER);
+    extensions.recordHeartbeat(SLOW_MIXER);
+    driver.advanceUptime(GRACE_MS + 1);
+    driver.postReady(MIXERS.getFirst());
+    assertThat(tryExtendLease()).isTrue();
+
+    driver.advanceUptime(TestElection.CASCADE_WITH_DEADLINE.deadlineMs() / 2);
+
+    assertThat(tryExtendLease()).isFalse();
+  }
+
+  @Test
   void replicaPostsNoReadyWhileAMixerHasATurnOrGraceOrSendsHeartbeats() {
     runOtherMixers(CascadeSettings.BASE, GRACE_MS);
     assertThat(mayReplaceMixers()).isFalse();
@@ -140,6 +154,11 @@ class MixerExtensionsTest {
 
   /** Closes an election in which every mixer has committed, and all but the last have shuffled. */
   private void runOtherMixers(CascadeSettings settings, long graceMs) {
+    closePolls(settings, graceMs);
+    driver.completeSteps(MIXERS.subList(0, MIXERS.size() - 1));
+  }
+
+  private void closePolls(CascadeSettings settings, long graceMs) {
     election =
         new TestElection(
             1,
@@ -156,7 +175,6 @@ class MixerExtensionsTest {
     MIXERS.forEach(mixer -> driver.decideCommitment(mixer, true));
     driver.castBallot(0, 1);
     driver.closePolls();
-    driver.completeSteps(MIXERS.subList(0, MIXERS.size() - 1));
   }
 
   /** Returns for how long after one heartbeat {@code isExtended} holds. */

@@ -19,6 +19,7 @@ import org.mixvote.election.entry.ShuffleMessage;
 import org.mixvote.election.entry.VerdictMessage;
 import org.mixvote.election.manifest.CascadeRules;
 import org.mixvote.election.manifest.Manifest;
+import org.mixvote.election.participant.Role;
 import org.mixvote.election.participant.TrusteeId;
 import org.mixvote.election.state.ballots.CascadeInput;
 import org.mixvote.election.state.collection.ImmutableCollections;
@@ -134,6 +135,15 @@ public final class Cascade {
   /** Returns how much longer {@code trustee} is awaited while it is absent. */
   public long getRemainingGraceMs(TrusteeId trustee) {
     return cascadeClock.getRemainingGraceMs(trustee);
+  }
+
+  /** Tells whether half of the deadline has elapsed while a mixer waits for its second turn. */
+  public boolean isSecondTurnAtRisk() {
+    Eligibility eligibility = getEligibility();
+    return cascadeClock.elapsedMs() > getRules().deadlineMs() / 2
+        && manifest.getCommittee(Role.MIXER).getMembers().stream()
+            .anyMatch(
+                mixer -> getStatus(mixer) == CascadeStatus.READY && eligibility.getTurn(mixer) > 1);
   }
 
   /** Tells whether the first {@code Ready} of {@code trustee} had a waiver or was late. */
