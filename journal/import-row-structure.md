@@ -19,3 +19,7 @@
 **Second regression.** A tester (model) found mass rejections in sorted lists with quoted names such as `"Lee, Ann"`, or a space before each city:
 any separator followed by a space counted as a split. An empty cell, and a column that often has such a space, no longer do
 (`acceptsASortedListWithSpacesAfterSeparators`). In lists that omit empty cells, a missing cell and some splits still pass without a finding.
+
+**Open, found by a further tester (model).** That change counts the split rows themselves, so above 5% of the rows they disable their own check, and the list is
+read as `194d8c7` read it: 150 active voters were excluded without a finding. Untried: count only rows with no value beyond the last used column. Clean
+sorted lists are still rejected in part if few cities follow a space, if the spaces begin after the sample, or if a quoted cell has `, ` and the city.

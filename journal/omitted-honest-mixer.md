@@ -28,7 +28,7 @@ manifest keeps its deadline and cut-off, which are state rules: there, a mixer w
 
 **Regression, found by a tester (model).** In a stored manifest, one mixer's extension passed the deadline of 420 s, and a ready mixer with only a second
 turn was omitted, which the previous release let shuffle. Extensions now end after half of the deadline while such a mixer waits
-(`extensionLeavesHalfOfADeadlineToAMixerWithOnlyASecondTurn`; not rerun on processes). Ending them at once would let a colluder's waiver remove a slow holder.
+(`extensionLeavesHalfOfADeadlineToAMixerWithOnlyASecondTurn`; in the tester's case on processes, all five mixers then shuffled). Ending them at once would let a colluder's waiver remove a slow holder.
 A staller can still use up that half, so a version 2 deadline remains a way to omit a mixer.
 
 **Open.** At 400 kbit/s no download completes, probably because hedged requests bypass the window. The existing scenarios' stallers send no

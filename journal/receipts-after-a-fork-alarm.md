@@ -21,3 +21,6 @@ Stopping the replica's votes altogether was rejected: the board would lose its r
 A peer's alarm takes effect with the next probe, within about 4 s.
 
 **Tests.** `ForkAlarmTest`.
+
+**Open, found by a tester (model).** `trustee/reported-fork` is not in `TrusteeDirectory.DURABLE_NAMES`, so a backup omits it, and neither `/readyz`, the status nor
+`preflight` reads it. `status --require-ready` passed once while five of seven replicas refused ballots.
