@@ -20,12 +20,11 @@ follows the last ballot can differ between two finished copies.
 
 **Failed attempts,** found by a tester (model). Retries had no deadline, so a source that answered 503 slowly could delay an audit
 by 15 minutes; no attempt now starts after 30 s (`BoardSourceTest`). The end of the log was read and discarded, so its only
-source could still stop before the scan reached it; those bundles now stay in memory.
-
-**Open.** The blobs of accusations are too large to keep. If the only source of one that was logged after the outcome stops
-during an audit, that run fails, and a repeated one verifies.
+source could still stop before the scan reached it; those bundles now stay in memory. The blobs of late
+accusations were still read twice. They are too large for memory, so `RetainedCopy` keeps them in a temporary file.
 
 **Cost.** A silent or overloaded source delays an audit, an archive, a lookup in the whole log and each poll of `--follow`, by up to
-a minute. With different checkpoints, the entries after the last ballot stay in memory.
+a minute. With different checkpoints, the entries after the last ballot stay in memory, and their accusations' blobs take
+temporary disk space; without that space they are read again.
 
 **Tests.** `SeveralSourcesTest`, `AuditorCommandsTest`, and "after a mirror's update" in `verifier-files.test.ts`.

@@ -9,6 +9,7 @@ import org.mixvote.election.manifest.Manifest;
 import org.mixvote.election.manifest.Roll;
 import org.mixvote.tlog.BoardPaths;
 import org.mixvote.tlog.LogIdentity;
+import org.mixvote.tlog.blob.Blob;
 import org.mixvote.tlog.blob.BlobDescriptor;
 import org.mixvote.tlog.blob.BlobReader;
 import org.mixvote.tlog.blob.BlobReference;
@@ -29,6 +30,8 @@ public abstract class BoardReader implements BlobReader {
 
   /** The outcome of one call for every copy. */
   public record Responses<T>(List<T> values, List<IOException> failures) {}
+
+  private final RetainedCopy retainedCopy = new RetainedCopy();
 
   /** Returns the archive directory, if this source is one. */
   public abstract Optional<Path> getDirectory();
@@ -87,6 +90,17 @@ public abstract class BoardReader implements BlobReader {
         });
   }
 
+  /** Reads a blob and keeps it, so that later reads do not depend on the copy that has it. */
+  final void retainBlob(BlobReference reference) throws IOException {
+    Blob blob = openBlob(reference);
+    retainedCopy.retainResource(
+        BoardPaths.getDescriptorPath(reference.id()), blob.getDescriptor().toBytes());
+    for (int index = 0; index < reference.getChunkCount(); index++) {
+      retainedCopy.retainResource(
+          BoardPaths.getChunkPath(reference.id(), index), blob.readChunk(index));
+    }
+  }
+
   /** Like {@link #callAnyCopy}, for immutable resources, which a subclass may have cached. */
   protected <T> T callCacheOrAnyCopy(CopyCall<T> call) throws IOException {
     return callAnyCopy(call);
@@ -94,6 +108,13 @@ public abstract class BoardReader implements BlobReader {
 
   protected final <T> T readResource(
       String path, int maximumByteCount, BoardCopy.Decoder<T> decoder) throws IOException {
+    if (retainedCopy.hasResource(path)) {
+      try {
+        return retainedCopy.readResource(path, maximumByteCount, decoder);
+      } catch (IOException _) {
+        // An interrupted read closes the temporary file for all threads.
+      }
+    }
     return callCacheOrAnyCopy(copy -> copy.readResource(path, maximumByteCount, decoder));
   }
 

@@ -11,8 +11,6 @@ import org.mixvote.election.entry.AccusationMessage;
 import org.mixvote.election.entry.BallotEntry;
 import org.mixvote.election.entry.ElectionEntry;
 import org.mixvote.election.entry.TrusteeEntry;
-import org.mixvote.tlog.blob.Blob;
-import org.mixvote.tlog.blob.BlobReference;
 import org.mixvote.tlog.blob.StoredBlob;
 import org.mixvote.tlog.checkpoint.CertifiedCheckpoint;
 import org.mixvote.tlog.checkpoint.ForkException;
@@ -73,8 +71,9 @@ public record LogSelection(TiledLog log, List<String> warnings) {
   }
 
   /**
-   * Reads what {@code log} may add to a finished log of {@code earlierSize}: the entries after the
-   * last ballot, and the blobs of accusations, which are the only blobs logged after the outcome.
+   * Retains what {@code log} may add to a finished log of {@code earlierSize}: the entries after
+   * the last ballot, and the blobs of accusations, which are the only blobs logged after the
+   * outcome.
    */
   private static void readTail(BoardReader source, TiledLog log, long earlierSize)
       throws IOException {
@@ -90,7 +89,7 @@ public record LogSelection(TiledLog log, List<String> warnings) {
           return;
         }
         for (StoredBlob blob : listAccusationBlobs(entry)) {
-          readBlob(source, blob.reference());
+          source.retainBlob(blob.reference());
         }
       }
     }
@@ -106,13 +105,6 @@ public record LogSelection(TiledLog log, List<String> warnings) {
     } catch (MalformedDataException _) {
       // The replay of the log names this entry.
       return List.of();
-    }
-  }
-
-  private static void readBlob(BoardReader source, BlobReference reference) throws IOException {
-    Blob blob = source.openBlob(reference);
-    for (int index = 0; index < reference.getChunkCount(); index++) {
-      var _ = blob.readChunk(index);
     }
   }
 }

@@ -23,7 +23,6 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import org.mixvote.audit.AuditReport;
 import org.mixvote.audit.source.BoardCopy;
 import org.mixvote.audit.source.DirectoryCopy;
@@ -116,7 +115,6 @@ class SeveralSourcesTest {
   }
 
   @Test
-  @ExpectedToFail("The blob of an accusation that only the stopped source has is read again")
   void onlySourceOfALateAccusationMayStopDuringTheAudit() throws IOException {
     assertThat(auditWithStoppingSource("longer").getFailure()).isEmpty();
   }
