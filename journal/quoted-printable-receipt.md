@@ -13,6 +13,10 @@ platform has a decoder, so each has one regular expression. The result is verifi
 **Rejected.** Always decoding: a plain receipt's `=` at the end of a line reads as a soft line break. Decoding if the text has
 `=3D`: a link beside a plain receipt can have it.
 
+**Multipart mail.** A second tester (model) had a mail refused whose HTML part repeats the receipt. Both readers now accept repetitions
+of one entry's receipt, and count an equal signature line once. A base64 body is not decoded, since that takes a mail parser: the
+commands and the page say to use the receipt file itself.
+
 **Cost.** None.
 
 **Tests.** `ReceiptFileTest` and `receipt-file.test.ts`.

@@ -1,6 +1,7 @@
 import assert from "node:assert/strict";
 import { test } from "node:test";
 import { readReceiptFile } from "../src/page/check/receipt-file";
+import { decodeReceiptFile } from "../src/protocol/receipt";
 import { MockBoard } from "./mock/board";
 
 const board = new MockBoard();
@@ -20,6 +21,8 @@ test("a receipt survives editors and mail programs", () => {
         .replaceAll("\n", "\r\n"),
     ),
     Buffer.from(`https://example.org/?a=3D\n${receipt}`),
+    Buffer.from(receipt.repeat(2)),
+    Buffer.from(`${receipt}--part\n<div>${receipt.replaceAll("\n", "<br>")}`),
     Buffer.from(`Grüße,\n\n${receipt}\n-- \nSent from my phone`),
   ];
   for (const file of files) assert.equal(readReceiptFile(board.election, file).text, receipt);
@@ -33,4 +36,11 @@ test("a picture, a damaged receipt and another election's get different messages
   };
   for (const [key, text] of Object.entries(textsByKey))
     assert.throws(() => readReceiptFile(board.election, Buffer.from(text)), { key });
+});
+
+test("a file with the receipts of two ballots is refused", () => {
+  assert.throws(
+    () => decodeReceiptFile(Buffer.from(receipt + board.castBallot(2))),
+    /more than one receipt/,
+  );
 });

@@ -25,6 +25,7 @@ export interface Receipt {
 /** A ballot's receipt without white space. Every field but the two numbers has a fixed length. */
 const COMPACT_RECEIPT =
   /c2sp\.org\/tlog-proof@v1extra(.{356})index(\d{1,15}?)((?:[^=]{43}=){0,64}?)(mixvote\/v1\/[0-9a-f]{64})(\d{1,15}?)([^=]{43}=)/;
+const COMPACT_START = "c2sp.org/tlog-proof@v1extra";
 const COMPACT_SIGNATURE = /(mixvote\/replica\/\d{1,2}?)([^=]{91}=)/g;
 
 /** RFC 2045. It would remove a plain receipt's base64 padding, so the plain form is tried first. */
@@ -44,12 +45,20 @@ export function decodeReceiptFile(bytes: Uint8Array): string {
       .find((candidate) => COMPACT_RECEIPT.test(candidate)) ?? "";
   const [, entry, logIndex, proof = "", origin, size, root] = COMPACT_RECEIPT.exec(symbols) ?? [];
   if (!entry) return `${decodeUtf8(bytes).replaceAll("\r\n", "\n").trim()}\n`;
+  // A mail can repeat the receipt, in its HTML part or a quotation.
+  requireCheck(
+    !symbols.replaceAll(COMPACT_START + entry, "").includes(COMPACT_START),
+    "encoding",
+    "the file has more than one receipt",
+  );
   return [
     `c2sp.org/tlog-proof@v1\nextra ${entry}\nindex ${logIndex}`,
     proof.replaceAll("=", "=\n"),
     `${origin}\n${size}\n${root}\n`,
-    ...[...symbols.matchAll(COMPACT_SIGNATURE)].map(
-      ([, name, signature]) => `— ${name} ${signature}`,
+    ...new Set(
+      [...symbols.matchAll(COMPACT_SIGNATURE)].map(
+        ([, name, signature]) => `— ${name} ${signature}`,
+      ),
     ),
     "",
   ].join("\n");

@@ -9,6 +9,7 @@ import java.io.IOException;
 import java.nio.charset.Charset;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Base64;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -43,6 +44,8 @@ class ReceiptFileTest {
             encodeQuotedPrintable(receipt),
             encodeQuotedPrintable("Für Ann:\n" + receipt.replaceAll("(?m)^", "> ")),
             "https://example.org/?a=3D\n" + receipt,
+            receipt.repeat(2),
+            encodeQuotedPrintable(receipt + "--part\n<div>" + receipt.replace("\n", "<br>")),
             "Dear Ann,\n\n" + receipt + "\n-- \nSent from my phone");
     return Stream.concat(
         texts.map(text -> text.getBytes(UTF_8)),
@@ -61,9 +64,12 @@ class ReceiptFileTest {
         .isInstanceOf(VerificationException.class);
     assertThatThrownBy(() -> readReceipt(receipt.substring(0, 600).getBytes(UTF_8)))
         .hasMessageContaining("is missing");
-    assertThatThrownBy(() -> readReceipt(receipt.repeat(2).getBytes(UTF_8)))
+    String otherReceipt = receipt.replace("extra ", "extra AAAA");
+    assertThatThrownBy(() -> readReceipt((receipt + otherReceipt).getBytes(UTF_8)))
         .hasMessageContaining("more than one receipt");
     assertThatThrownBy(() -> readReceipt(new byte[10])).hasMessageContaining("has no line");
+    assertThatThrownBy(() -> readReceipt(Base64.getMimeEncoder().encode(receipt.getBytes(UTF_8))))
+        .hasMessageContaining("mail");
   }
 
   private static String encodeQuotedPrintable(String text) {

@@ -53,11 +53,12 @@ public final class ReceiptFiles {
                     new MalformedDataException(
                         IGNORED_CHARACTERS.matcher(content).replaceAll("").contains(START)
                             ? "a part of the receipt is missing or altered"
-                            : "has no line \"c2sp.org/tlog-proof@v1\""));
-    if (symbols.indexOf(START) != symbols.lastIndexOf(START)) {
+                            : "has no line \"c2sp.org/tlog-proof@v1\"; if it is a saved mail, save its attachment or text instead"));
+    MatchResult fields = matchFields(symbols).orElseThrow();
+    // A mail can repeat the receipt, in its HTML part or a quotation.
+    if (symbols.replace(START + fields.group("entry"), "").contains(START)) {
       throw new MalformedDataException("has more than one receipt");
     }
-    MatchResult fields = matchFields(symbols).orElseThrow();
     StringBuilder text =
         new StringBuilder(
             "c2sp.org/tlog-proof@v1\nextra %s\nindex %s\n%s\n%s\n%s\n%s\n\n"
@@ -71,7 +72,9 @@ public final class ReceiptFiles {
     SIGNATURE
         .matcher(symbols.substring(fields.end()))
         .results()
-        .forEach(line -> text.append("— %s %s\n".formatted(line.group(1), line.group(2))));
+        .map(line -> "— %s %s\n".formatted(line.group(1), line.group(2)))
+        .distinct()
+        .forEach(text::append);
     return text.toString().getBytes(UTF_8);
   }
 
