@@ -99,6 +99,21 @@ export function registerSessionTests(testSite: SiteTest): void {
     assert.equal(await page.locator("html").getAttribute("lang"), "de");
   });
 
+  testSite("Finish in another tab deletes a reloaded tab's letter language", async (page, site) => {
+    await page.goto(`${site.getVoter(1).url}&lang=de`);
+    await waitForText(page, "Die Abstimmung endet am");
+    await page.reload();
+    await page.getByLabel("Code 1").waitFor();
+    const secondTab = await page.context().newPage();
+    await prepareBallot(secondTab, site.getVoter(1));
+    await castBallot(secondTab);
+    await finishSession(secondTab);
+    await page.waitForFunction(() => !Object.values(sessionStorage).includes("de"));
+    await page.reload();
+    await page.getByLabel("Code 1").waitFor();
+    assert.equal(await page.locator("html").getAttribute("lang"), "en");
+  });
+
   testSite("a repeated tap does nothing on the next screen", async (page, site) => {
     await page.setViewportSize({ width: 390, height: 720 });
     await page.clock.install({ time: 0 });

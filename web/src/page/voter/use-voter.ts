@@ -3,7 +3,7 @@ import { useLayoutEffect, useMemo, useState } from "preact/hooks";
 import type { Board } from "../../client/board";
 import { hex } from "../../protocol/encoding";
 import { expireLinks } from "../link-expiry";
-import { SESSION_CHANNEL } from "../session-channel";
+import { FINISH_CHANNEL, SESSION_CHANNEL } from "../session-channel";
 import { saveLanguage, saveLetterLanguage, StorageArea } from "../storage";
 import { deleteScannedCodes } from "../vote/scanned-code-storage";
 import type { VoterEvent, VoterState } from "./state";
@@ -64,6 +64,7 @@ export function useVoter(board: Board, visitEvents: VoterEvent[]): Voter {
     const timer = setInterval(dispatchTick, TICK_INTERVAL_MS);
     addEventListener("storage", dispatchTick, options);
     SESSION_CHANNEL?.addEventListener("message", () => store.endSession(), options);
+    FINISH_CHANNEL?.addEventListener("message", () => saveLetterLanguage(undefined), options);
     addEventListener("focus", dispatchTick, options);
     document.addEventListener(
       "visibilitychange",
@@ -89,6 +90,7 @@ export function useVoter(board: Board, visitEvents: VoterEvent[]): Voter {
     deleteScannedCodes();
     saveLanguage(undefined);
     saveLetterLanguage(undefined);
+    FINISH_CHANNEL?.postMessage(null);
   }
   return { state: store.state, dispatchEvent };
 }
