@@ -16,6 +16,8 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Function;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -44,6 +46,7 @@ import org.mixvote.transport.http.Router;
 @Timeout(300)
 class NginxTest {
   private static final int MAXIMUM_BYTE_COUNT = 1 << 20;
+  private static final InetAddress SOURCE_ADDRESS = InetAddress.ofLiteral("127.9.8.7");
 
   private LocalElection local;
   private Process nginx;
@@ -117,40 +120,74 @@ class NginxTest {
     replica.close();
     assertThat(paths)
         .extracting(path -> getError(requestPath(path)))
-        .containsExactly("none", "502 http_error", "502 http_error");
+        .containsExactly("none", "502 unreachable", "502 unreachable");
+  }
+
+  @Test
+  void letsBrowsersReadItsOwnErrors() throws IOException {
+    assertThat(sendPlainRequest("GET /v1/status HTTP/1.0"))
+        .contains("HTTP/1.1 502", "Access-Control-Allow-Origin: *", "\"unreachable\"");
+    assertThat(sendPlainRequest("POST /v1/entries HTTP/1.0\r\nContent-Length: 1000000"))
+        .contains("HTTP/1.1 413", "Access-Control-Allow-Origin: *", "\"body_too_large\"");
+  }
+
+  @Test
+  void servesNoExpiredStatusWhileTheReplicaHangs() throws InterruptedException {
+    AtomicInteger requestCount = new AtomicInteger();
+    startUpstream(
+        "/v1/status",
+        _ -> {
+          byte[] body = {(byte) requestCount.incrementAndGet()};
+          return body[0] == 2
+              ? new CompletableFuture<>()
+              : CompletableFuture.completedFuture(
+                  Response.ofBytes(body).withHeader("cache-control", "max-age=1"));
+        });
+    requestPath("/v1/status").join();
+    while (requestCount.get() < 2) {
+      var _ = requestPath("/v1/status");
+      Thread.sleep(200);
+    }
+
+    assertThat(requestPath("/v1/status").join().getBody()[0]).isGreaterThan((byte) 2);
   }
 
   @Test
   void statesTheClientAddressInPlaceOfAForgedOne() throws IOException {
     CompletableFuture<ClientId> client = new CompletableFuture<>();
-    Router router =
-        new Router()
-            .addGet(
-                "/",
-                new RequestLimit("client", 1),
-                request -> {
-                  client.complete(request.getClientId());
-                  return CompletableFuture.completedFuture(Response.ofNoContent());
-                });
+    startUpstream(
+        "/",
+        clientId -> {
+          client.complete(clientId);
+          return CompletableFuture.completedFuture(Response.ofNoContent());
+        });
+
+    sendPlainRequest("GET / HTTP/1.0\r\nX-Forwarded-For: 192.0.2.1");
+
+    assertThat(client).isCompletedWithValue(ClientId.ofAddress(SOURCE_ADDRESS));
+  }
+
+  private void startUpstream(String path, Function<ClientId, CompletableFuture<Response>> handler) {
     HttpListener.start(
             local.getVertx(),
             new HttpServerOptions().setHost(upstream.host()).setPort(upstream.port()),
-            router,
+            new Router()
+                .addGet(
+                    path,
+                    new RequestLimit("client", 1000),
+                    request -> handler.apply(request.getClientId())),
             ListenerLimits.PUBLIC,
             TrustedProxies.parse(List.of("127.0.0.1"), TrustedProxies.Header.X_FORWARDED_FOR))
         .join();
+  }
 
-    InetAddress source = InetAddress.ofLiteral("127.9.8.7");
+  private String sendPlainRequest(String head) throws IOException {
     try (Socket socket =
-        new Socket(InetAddress.ofLiteral(plainUrl.getHost()), plainUrl.getPort(), source, 0)) {
-      socket
-          .getOutputStream()
-          .write(
-              "GET / HTTP/1.0\r\nX-Forwarded-For: 192.0.2.1\r\n\r\n"
-                  .getBytes(StandardCharsets.UTF_8));
-      socket.getInputStream().readAllBytes();
+        new Socket(
+            InetAddress.ofLiteral(plainUrl.getHost()), plainUrl.getPort(), SOURCE_ADDRESS, 0)) {
+      socket.getOutputStream().write((head + "\r\n\r\n").getBytes(StandardCharsets.UTF_8));
+      return new String(socket.getInputStream().readAllBytes(), StandardCharsets.UTF_8);
     }
-    assertThat(client).isCompletedWithValue(ClientId.ofAddress(source));
   }
 
   private CompletableFuture<Response> requestPath(String path) {
