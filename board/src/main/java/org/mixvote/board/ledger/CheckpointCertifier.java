@@ -21,6 +21,11 @@ public final class CheckpointCertifier {
   /** The number of heights for which signatures are kept, both behind and ahead of the log. */
   private static final int WINDOW_SIZE = 16;
 
+  /** A tick ages during its own height and the next; the third allows for their variation. */
+  private static final int TICK_LIFETIME_HEIGHT_COUNT = 3;
+
+  private static final long MAXIMUM_HEIGHT_DELAY_MILLIS = 30_000;
+
   private static final class Candidate {
     final Checkpoint checkpoint;
     final byte[] signedBytes;
@@ -56,12 +61,22 @@ public final class CheckpointCertifier {
     return certified.isPresent() ? certified.get().getSize() : 0;
   }
 
-  /** Returns whether a checkpoint was certified recently, and the log's last tick is recent. */
+  /**
+   * Returns whether a checkpoint was certified recently, and the log's last tick is recent. Both
+   * limits grow on a slow board, which would otherwise refuse every voter while its ticks close the
+   * polls.
+   */
   public boolean hasRecentCheckpoint() {
     BoardTimeouts timeouts = context.getTimeouts();
     long tickAgeMillis = context.getHost().getWallTimeMillis() - ledger.getLastTickMillis();
-    return context.getNowMillis() - lastCertificationMillis <= timeouts.getStalenessMillis()
-        && tickAgeMillis <= timeouts.getStalenessMillis() + timeouts.clockSkewMillis();
+    long delayMillis =
+        Math.clamp(
+            ledger.getSustainedTickGapMillis() - 2 * timeouts.tickIntervalMillis(),
+            0,
+            MAXIMUM_HEIGHT_DELAY_MILLIS);
+    long stalenessMillis = timeouts.getStalenessMillis() + TICK_LIFETIME_HEIGHT_COUNT * delayMillis;
+    return context.getNowMillis() - lastCertificationMillis <= stalenessMillis
+        && tickAgeMillis <= stalenessMillis + timeouts.clockSkewMillis();
   }
 
   public void onHeartbeat(int peerIndex, Heartbeat received) {

@@ -23,6 +23,8 @@ public final class Ledger {
   private long height;
   private int lastAuthorIndex;
   private long lastTickMillis;
+  private long lastTickGapMillis;
+  private long previousTickGapMillis;
 
   private Ledger(ReplicaContext context, StateMachine stateMachine) {
     this.context = context;
@@ -96,6 +98,11 @@ public final class Ledger {
     return lastTickMillis;
   }
 
+  /** Returns the smaller of the last two gaps between ticks, which one outage does not raise. */
+  public long getSustainedTickGapMillis() {
+    return Math.min(lastTickGapMillis, previousTickGapMillis);
+  }
+
   /** Returns the leader of {@code round} at the next height. */
   public int getLeaderIndex(int round) {
     return Math.floorMod((long) lastAuthorIndex + round, context.getReplicaCount());
@@ -154,6 +161,8 @@ public final class Ledger {
   private void advanceHead(Block block) {
     block.getEntries().forEach(entry -> frontier.append(entry.getLeafHash()));
     root = frontier.computeRoot();
+    previousTickGapMillis = lastTickGapMillis;
+    lastTickGapMillis = height == 0 ? 0 : block.getTimeMillis() - lastTickMillis;
     height++;
     lastAuthorIndex = block.getAuthorIndex();
     lastTickMillis = block.getTimeMillis();

@@ -7,6 +7,7 @@ import java.lang.reflect.Proxy;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.mixvote.board.environment.BoardStore;
@@ -34,6 +35,44 @@ class CheckpointCertifierTest {
   @Test
   void earlierCheckpointCostsNoSync() throws IOException {
     assertThat(recordStoreCalls("other")).containsExactly("writeCheckpoint");
+  }
+
+  @Test
+  void checkpointOfASlowBoardIsRecentUntilTheNextOne() throws IOException {
+    assertThat(isRecent(List.of(15_000, 15_000), 15_000, 20_000)).isTrue();
+  }
+
+  @Test
+  void checkpointOfASlowBoardExpires() throws IOException {
+    assertThat(isRecent(List.of(600_000, 600_000), 0, 97_000)).isFalse();
+  }
+
+  @Test
+  void oneOutageDoesNotDelayTheExpiry() throws IOException {
+    assertThat(isRecent(List.of(1000, 30_000), 0, 6001)).isFalse();
+  }
+
+  /** Certifies the last of the ticks at the age {@code tickAgeMillis}, and then waits. */
+  private boolean isRecent(List<Integer> tickGapsMillis, long tickAgeMillis, long waitMillis)
+      throws IOException {
+    ReplicaKeys keys = new ReplicaKeys(1, "log");
+    ManualHost host = new ManualHost();
+    try (RocksBoardStore store =
+        RocksBoardStore.open(directory, new StoreOwner(keys.getIdentity().logId(), 0))) {
+      ReplicaContext context = keys.createContext(0, host, store);
+      Ledger ledger = Ledger.load(context, new WriteOnceStateMachine());
+      CheckpointCertifier certifier = new CheckpointCertifier(context, ledger);
+      for (int gapMillis : Stream.concat(Stream.of(1), tickGapsMillis.stream()).toList()) {
+        host.advanceClock(gapMillis);
+        List<Entry> entries = List.of(Entry.of(new Tick(host.getWallTimeMillis()).toEntry()));
+        Block block = new Block(ledger.getHeight(), 0, ledger.getRoot(), entries);
+        ledger.appendBlocks(List.of(new CertifiedBlock(block, 0, List.of())), _ -> {});
+      }
+      host.advanceClock(tickAgeMillis);
+      certifier.runStep(true);
+      host.advanceClock(waitMillis);
+      return certifier.hasRecentCheckpoint();
+    }
   }
 
   /** Returns the calls with which a single replica certifies a block that writes {@code key}. */
