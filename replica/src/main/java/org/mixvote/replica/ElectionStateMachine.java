@@ -6,6 +6,7 @@ import java.util.Optional;
 import java.util.TreeMap;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import org.mixvote.board.state.DueEntries;
 import org.mixvote.board.state.Entry;
 import org.mixvote.board.state.Rejection;
 import org.mixvote.board.state.Speculation;
@@ -30,15 +31,20 @@ public final class ElectionStateMachine implements StateMachine {
   private final ElectionState state;
   private final Consumer<ElectionSnapshot> snapshotListener;
   private final BooleanSupplier hasForked;
+  private final DueEntries dueEntries;
 
   /** Creates a state machine that calls {@code snapshotListener} after every block. */
   public ElectionStateMachine(ElectionState state, Consumer<ElectionSnapshot> snapshotListener) {
-    this(state, snapshotListener, () -> false);
+    this(state, snapshotListener, () -> false, DueEntries.NONE);
   }
 
   /** While {@code hasForked}, this replica neither proposes a ballot nor votes for one. */
   public ElectionStateMachine(
-      ElectionState state, Consumer<ElectionSnapshot> snapshotListener, BooleanSupplier hasForked) {
+      ElectionState state,
+      Consumer<ElectionSnapshot> snapshotListener,
+      BooleanSupplier hasForked,
+      DueEntries dueEntries) {
+    this.dueEntries = dueEntries;
     this.state = state;
     this.hasForked = hasForked;
     this.snapshotListener = snapshotListener;
@@ -83,6 +89,11 @@ public final class ElectionStateMachine implements StateMachine {
     state.replayVerifiedEntries(
         extractBytes(entries), entries.stream().map(Entry::getLeafHash).toList());
     snapshotListener.accept(state.getSnapshot());
+  }
+
+  @Override
+  public DueEntries getDueEntries() {
+    return dueEntries;
   }
 
   @Override

@@ -220,6 +220,10 @@ public final class PendingPostponements implements AutoCloseable {
   }
 
   private Path getFile(RescheduleEntry entry) {
-    return directory.resolve(Integer.toString(entry.reschedule().sequenceNumber()));
+    return getFile(directory, entry.reschedule().sequenceNumber());
+  }
+
+  static Path getFile(Path directory, int sequenceNumber) {
+    return directory.resolve(Integer.toString(sequenceNumber));
   }
 }

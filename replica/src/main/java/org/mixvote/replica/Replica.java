@@ -167,7 +167,8 @@ public final class Replica implements AutoCloseable {
                 snapshotListener
                     .andThen(turnoutHistory::recordSnapshot)
                     .andThen(finalLog::recordSnapshot),
-                forkAlarm::isRaised),
+                forkAlarm::isRaised,
+                new DuePostponements(configuration.dataDirectory(), state)),
             decorator,
             clock);
 

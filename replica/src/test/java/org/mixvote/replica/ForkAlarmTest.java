@@ -19,6 +19,7 @@ import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.mixvote.board.state.DueEntries;
 import org.mixvote.board.state.Entry;
 import org.mixvote.board.state.Rejection;
 import org.mixvote.client.status.Health;
@@ -124,7 +125,8 @@ class ForkAlarmTest {
   private static Optional<Rejection> findRejection(
       ElectionDriver driver, boolean hasForked, Entry entry) {
     try (var speculation =
-        new ElectionStateMachine(driver.getState(), _ -> {}, () -> hasForked).beginSpeculation()) {
+        new ElectionStateMachine(driver.getState(), _ -> {}, () -> hasForked, DueEntries.NONE)
+            .beginSpeculation()) {
       return speculation.tryAppend(entry);
     }
   }

@@ -50,6 +50,7 @@ final class LocalElection implements AutoCloseable {
   private final Path directory;
   private final TestElection election;
   private volatile AddressBook addresses;
+  private Clock clock = Clock.systemUTC();
 
   LocalElection(Path directory, int replicaCount) throws IOException {
     this(directory, replicaCount, 40);
@@ -114,6 +115,11 @@ final class LocalElection implements AutoCloseable {
     addresses = new AddressBook(replicas, addresses.mixers());
   }
 
+  /** Sets the clock of the replicas that start from now on. */
+  void setClock(Clock clock) {
+    this.clock = clock;
+  }
+
   Vertx getVertx() {
     return vertx;
   }
@@ -149,7 +155,7 @@ final class LocalElection implements AutoCloseable {
                 certificate,
                 page),
             decorator,
-            Clock.systemUTC());
+            clock);
     resources.addResource(replica);
     return replica;
   }

@@ -29,8 +29,10 @@ final class BlockBuilder {
   }
 
   Block buildBlock() {
-    long timeMillis =
-        Math.max(context.getHost().getWallTimeMillis(), ledger.getLastTickMillis() + 1);
+    long earliestMillis = ledger.getLastTickMillis() + 1;
+    long currentMillis = Math.max(context.getHost().getWallTimeMillis(), earliestMillis);
+    Optional<Entry> dueEntry = stateMachine.getDueEntries().findDueEntry(currentMillis);
+    long timeMillis = dueEntry.isPresent() ? earliestMillis : currentMillis;
     Entry tick = Entry.of(new Tick(timeMillis).toEntry());
     EntryBatch batch = new EntryBatch(context.getLimits().blockEntryCount());
     try (Speculation speculation = stateMachine.beginSpeculation()) {
@@ -40,6 +42,7 @@ final class BlockBuilder {
             "the state machine rejected the tick at %s: %s".formatted(timeMillis, rejection.get()));
       }
       batch.add(tick);
+      dueEntry.filter(entry -> speculation.tryAppend(entry).isEmpty()).ifPresent(batch::add);
       Iterator<PendingEntry> candidates = mempool.getPendingEntries().iterator();
       while (batch.hasCapacity() && candidates.hasNext()) {
         PendingEntry pending = candidates.next();

@@ -60,10 +60,26 @@ final class ProposalValidator {
     if (proposal.isFresh() && block.getAuthorIndex() != ledger.getLeaderIndex(proposal.round())) {
       return Optional.of(Refusal.WRONG_AUTHOR);
     }
-    if (proposal.isFresh() && !matchesLocalClock(block.getTimeMillis())) {
+    if (!proposal.isFresh() || carriesDueEntry(block)) {
+      return Optional.empty();
+    }
+    if (!matchesLocalClock(block.getTimeMillis())) {
       return Optional.of(Refusal.CLOCK_SKEW);
     }
-    return Optional.empty();
+    return stateMachine
+        .getDueEntries()
+        .findDueEntry(block.getTimeMillis())
+        .map(_ -> Refusal.OMITTED_DUE_ENTRY);
+  }
+
+  private boolean carriesDueEntry(Block block) {
+    long latestMillis =
+        context.getHost().getWallTimeMillis() + context.getTimeouts().clockSkewMillis();
+    return block.getTimeMillis() == ledger.getLastTickMillis() + 1
+        && !block.getPayload().isEmpty()
+        && stateMachine
+            .getDueEntries()
+            .isDue(block.getPayload().getFirst(), Math.max(latestMillis, block.getTimeMillis()));
   }
 
   /**

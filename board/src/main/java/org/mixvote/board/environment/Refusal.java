@@ -10,6 +10,8 @@ public enum Refusal {
   WRONG_AUTHOR,
   /** A fresh block's tick is too far from the local clock. */
   CLOCK_SKEW,
+  /** A fresh block's tick passes the deadline of an entry that this replica holds. */
+  OMITTED_DUE_ENTRY,
   /** An entry is already in the block or the log, or is a replica's second nonce in the block. */
   DUPLICATE_ENTRY,
   INVALID_ENTRY,

@@ -6,6 +6,7 @@ import java.util.Optional;
 import java.util.OptionalInt;
 import org.mixvote.board.environment.ReplicaContext;
 import org.mixvote.board.mempool.Preverifier;
+import org.mixvote.board.state.DueEntries;
 import org.mixvote.board.state.Entry;
 import org.mixvote.board.state.Rejection;
 import org.mixvote.board.state.Speculation;
@@ -42,6 +43,11 @@ public final class NonceRateLimiter implements StateMachine {
   public void apply(long firstIndex, List<Entry> entries) {
     delegate.apply(firstIndex, entries);
     recordBlock(entries);
+  }
+
+  @Override
+  public DueEntries getDueEntries() {
+    return delegate.getDueEntries();
   }
 
   @Override

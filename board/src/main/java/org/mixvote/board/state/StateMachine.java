@@ -30,6 +30,10 @@ public interface StateMachine {
     apply(firstIndex, entries);
   }
 
+  default DueEntries getDueEntries() {
+    return DueEntries.NONE;
+  }
+
   /**
    * Returns whether the applied state must stay available to clients without a quorum, which may
    * then never certify another checkpoint. Called on the consensus thread.

@@ -1,0 +1,32 @@
+package org.mixvote.board.state;
+
+import java.util.Optional;
+
+/**
+ * Entries that must be logged before the board time reaches a deadline. A block starts with its
+ * tick, so after an outage across that deadline they need a block that does not advance the time.
+ * Called on the consensus thread, while no speculation is open.
+ */
+public interface DueEntries {
+  DueEntries NONE =
+      new DueEntries() {
+        @Override
+        public boolean isDue(Entry entry, long timeMillis) {
+          return false;
+        }
+
+        @Override
+        public Optional<Entry> findDueEntry(long timeMillis) {
+          return Optional.empty();
+        }
+      };
+
+  /** Returns whether {@code entry} has a deadline that {@code timeMillis} has reached. */
+  boolean isDue(Entry entry, long timeMillis);
+
+  /**
+   * Returns an entry that this replica holds, that is valid after a tick 1 ms later than the last,
+   * and that can never be logged after a tick at {@code timeMillis}.
+   */
+  Optional<Entry> findDueEntry(long timeMillis);
+}

@@ -1,0 +1,66 @@
+package org.mixvote.replica;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Optional;
+import org.mixvote.board.state.DueEntries;
+import org.mixvote.board.state.Entry;
+import org.mixvote.election.entry.RescheduleEntry;
+import org.mixvote.election.state.ElectionSnapshot;
+import org.mixvote.election.state.ElectionState;
+import org.mixvote.election.state.Speculation;
+import org.mixvote.tlog.entry.Tick;
+
+/**
+ * Puts a stored postponement before the tick that would close the polls. It reads the files of
+ * {@link PendingPostponements}, which starts only after the board has begun to vote.
+ */
+record DuePostponements(Path dataDirectory, ElectionState state) implements DueEntries {
+  @Override
+  public boolean isDue(Entry entry, long timeMillis) {
+    return isCloseDue(timeMillis) && RescheduleEntry.isReschedule(entry.getBytes());
+  }
+
+  @Override
+  public Optional<Entry> findDueEntry(long timeMillis) {
+    if (!isCloseDue(timeMillis)
+        || !speculateTick(timeMillis + 1).getSnapshot().schedule().hasClosed()) {
+      return Optional.empty();
+    }
+    Speculation speculation = speculateTick(state.getSnapshot().clock().timeMs() + 1);
+    return readNextPostponement()
+        .filter(RescheduleEntry::isReschedule)
+        .filter(
+            entry ->
+                speculation.tryAppend(entry).isEmpty()
+                    && speculation.getSnapshot().schedule().closingTimeMs() > timeMillis)
+        .map(Entry::of);
+  }
+
+  /** The block after a tick at {@code timeMillis} is at least 1 ms later. */
+  private boolean isCloseDue(long timeMillis) {
+    ElectionSnapshot snapshot = state.getSnapshot();
+    return snapshot.manifest().getRules().suspensionWindowMs() > 0
+        && !snapshot.schedule().hasClosed()
+        && timeMillis + 1 >= snapshot.schedule().closingTimeMs();
+  }
+
+  private Speculation speculateTick(long timeMillis) {
+    Speculation speculation = state.beginSpeculation();
+    var _ = speculation.tryAppend(new Tick(timeMillis).toEntry());
+    return speculation;
+  }
+
+  private Optional<byte[]> readNextPostponement() {
+    int sequenceNumber = state.getSnapshot().schedule().rescheduleCount();
+    try {
+      return Optional.of(
+          Files.readAllBytes(
+              PendingPostponements.getFile(
+                  PendingPostponements.getDirectory(dataDirectory), sequenceNumber)));
+    } catch (IOException _) {
+      return Optional.empty();
+    }
+  }
+}
