@@ -463,6 +463,7 @@ components:
         close_time_ms: {$ref: "#/components/schemas/TimeMs"}
         scheduled_open_time_ms: {$ref: "#/components/schemas/TimeMs"}
         reschedule_count: {$ref: "#/components/schemas/Count"}
+        embargo_time_ms: {$ref: "#/components/schemas/TimeMs"}
         replica: {$ref: "#/components/schemas/ReplicaStatus"}
         turnout: {$ref: "#/components/schemas/Turnout"}
         trustees: {type: array, items: {$ref: "#/components/schemas/TrusteeStatus"}}

@@ -9,7 +9,7 @@ submission found the entry in that table and skipped the write, so a restart los
 the board is down a failure is a 500, so `postpone submit` does not count that replica. A running board still gets the entry.
 
 **The same kind.** A file that could not be read at the start was ignored until the next start. It is now read again until it
-succeeds; no test covers that.
+succeeds. `postponementThatIsUnreadableAtTheStartIsReadAgain` covers that, and times out if the rereading is removed.
 
 **Cost.** None.
 

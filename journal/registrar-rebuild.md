@@ -9,4 +9,4 @@
 - **Not chosen.** Keeping each release's import, selected by the draft's version, would keep its faults for drafts that were not imported yet.
 - **Failed.** Trying the present form of an id first merged `1234` and `1'234.00`, which an issued roll had as two voters.
 - **Cost.** The parts must be given to `import` as well as to `sign`, where the list has such rows. The errors say so.
-- **Test.** `RebuildTest`. Rolls that the programs of both earlier releases issued from the tester's lists were rebuilt byte for byte.
+- **Test.** `RebuildTest`, which fails if the import ignores the roll parts. Rolls that the programs of both earlier releases issued from the tester's lists were rebuilt byte for byte.

@@ -6,10 +6,6 @@
 
 **Fix.** The command writes the receipt, and says that it could not tell whether a later change has superseded it.
 
-**Cost.** Such a receipt has no notes, so the letter commands cannot refuse it.
-
-**Still open, from the same tester.** A superseded embargo extension is called "in effect", and so is a superseded postponement if fewer than three replicas
-answer. A reprint states an outdated close unless it gets the latest postponement's receipt. `extend-embargo propose` ignores earlier extensions.
-A close typed as `+00:00` in a winter at `+01:00` is printed in UTC.
+**Cost.** Such a receipt had no notes, which [outdated-close-in-letters.md](outdated-close-in-letters.md) corrects.
 
 **Test.** `CompatibilityTest.reissueGetsItsReceiptFromOneReachableReplica`.

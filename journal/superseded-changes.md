@@ -8,7 +8,7 @@
   nothing. Neither the manifest nor the log names a region.
 - **Fix.** `submit` reads the current key or schedule. It says so if the change is superseded, and appends that, the number of
   postponements and the proposed UTC offset to the receipt (`ReceiptNotes`). Registrars record what they sign and print (`ReissueHistory`).
-- **Open.** A certificate follows from the log alone, so it needs `export result --time-zone`; a default needs a region in the manifest.
+- **Open.** A certificate follows from the log alone, so it needs `export result --time-zone`; a default needs a region in the manifest ([certificate-region.md](certificate-region.md)).
   An offline registrar cannot know of a postponement that follows the last receipt that it was given.
 - **Cost.** A proposal's receipt can have `note:` lines after its standard text, `reissue sign` and `letter` write to the data directory,
   and `submit` makes up to two more reads.

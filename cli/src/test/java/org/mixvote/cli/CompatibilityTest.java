@@ -27,7 +27,6 @@ import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import org.mixvote.administration.proposal.ProposalFiles;
 import org.mixvote.board.storage.RocksBoardStore;
 import org.mixvote.board.storage.StoreOwner;
@@ -294,9 +293,6 @@ class CompatibilityTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "one replica's schedule is discarded",
-      withExceptions = AssertionError.class)
   void supersededPostponementIsNotInEffectAtOneReachableReplica() throws Exception {
     String urls = listOneWorkingUrl(startReplicas("data"));
 
@@ -307,7 +303,9 @@ class CompatibilityTest {
                 + urls
                 + ID_OPTION);
 
-    assertThat(result.output()).doesNotContain("in effect");
+    assertThat(result.assertSuccess().output())
+        .contains("may have superseded it")
+        .doesNotContain("in effect");
   }
 
   /** The trustees must derive the secrets behind their logged deals and commitments again. */

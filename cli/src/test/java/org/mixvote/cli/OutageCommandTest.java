@@ -110,7 +110,9 @@ class OutageCommandTest {
     runBoardCommand(extension.replace("./extension", "./longest") + "2030-06-23T21:00Z")
         .assertSuccess();
     runBoardCommand(extension + "2030-06-03T08:00Z").assertSuccess();
-    runBoardCommand(signProposal("extend-embargo", "extension")).assertSuccess();
+    assertThat(
+            runBoardCommand(signProposal("extend-embargo", "extension")).assertSuccess().output())
+        .contains("in effect");
     stopNodes();
     assertThat(
             runBoardCommand(
@@ -132,6 +134,49 @@ class OutageCommandTest {
       assertThat(client.castBallot(ballot, REQUEST_TIMEOUT).join())
           .isInstanceOf(CastOutcome.Refused.class);
     }
+  }
+
+  @Test
+  @Timeout(300)
+  void supersededEmbargoExtensionIsNotInEffect() throws Exception {
+    startBoard();
+    String first = logExtension("first", "2030-06-10T08:00Z");
+    logExtension("second", "2030-06-11T08:00Z");
+
+    assertThat(runBoardCommand(first.replace(".receipt", ".repeated")).assertSuccess().output())
+        .contains("a later one has superseded it");
+  }
+
+  @Test
+  @Timeout(300)
+  void embargoExtensionStartsFromThePreviousOne() throws Exception {
+    startBoard();
+    logExtension("first", "2030-06-20T08:00Z");
+
+    String proposal = "extend-embargo propose --output ./second --embargo-time ";
+    runBoardCommand(proposal + "2030-06-15T08:00Z").assertFailure(1, "after 2030-06-20T08:00Z");
+    runBoardCommand(proposal + "2030-07-10T08:00Z").assertSuccess();
+  }
+
+  private void startBoard() throws Exception {
+    startReplicas(REPLICA_COUNT, TestElection.OPENING_TIME);
+    waitForStatus(status -> status.replica().availability().equals("ready"));
+  }
+
+  /** Returns the command that has submitted the extension. */
+  private String logExtension(String fileName, String time) throws Exception {
+    runBoardCommand(
+            "extend-embargo propose --output ./%s --embargo-time %s".formatted(fileName, time))
+        .assertSuccess();
+    String submission = signProposal("extend-embargo", fileName);
+    long logIndex =
+        runBoardCommand(submission + " --json")
+            .assertSuccess()
+            .parseJson()
+            .required("log_index")
+            .asLong();
+    waitForStatus(status -> status.replica().logSize() > logIndex + 1);
+    return submission;
   }
 
   private Ballot openPollsAndBuildBallot() throws Exception {

@@ -3,14 +3,17 @@ package org.mixvote.cli;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.fasterxml.jackson.databind.JsonNode;
 import io.vertx.core.Vertx;
 import java.io.IOException;
 import java.net.URI;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Clock;
 import java.time.Duration;
 import java.time.Instant;
 import java.time.OffsetDateTime;
+import java.util.List;
 import java.util.function.Predicate;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
@@ -18,6 +21,7 @@ import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.mixvote.client.status.ElectionStatus;
 import org.mixvote.client.status.StatusClient;
+import org.mixvote.common.Directories;
 import org.mixvote.election.participant.AddressBook;
 import org.mixvote.rehearsal.cluster.LoopbackPorts;
 import org.mixvote.transport.VertxFactory;
@@ -48,14 +52,17 @@ class SupersededProposalTest {
   void lettersStateTheCurrentCodeAddressAndLocalClosingTime(@TempDir Path directory)
       throws Exception {
     startReplicas(directory);
-    String firstPostponement = logPostponement("early", "2130-03-05T12:00+01:00");
-    logPostponement("late", "2130-03-06T12:00+02:00");
+    String firstPostponement = logPostponement("early", "2130-03-05T11:00Z");
+    runCommand(REPRINT + "./typed-in-utc --postponement ./early.receipt").assertSuccess();
+    assertThat(readLetter("typed-in-utc")).contains("5 March 2130, 12:00 (UTC+01:00)");
+    logPostponement("late", "2130-03-26T12:00+02:00");
     String firstReissue = logReissue("first");
     assertThat(runCommand(REPRINT + "./unconfirmed").assertSuccess().errors())
         .contains("you signed a later reissue");
 
     String letter =
         "reissue letter ./first.receipt --output ./first.html --address-line Newtown" + LETTER;
+    runCommand(letter).assertFailure(1, "postponement.missing");
     runCommand(letter + " --postponement ./early.receipt")
         .assertFailure(1, "postponement.superseded");
     runCommand(letter + " --postponement ./late.receipt").assertSuccess();
@@ -79,6 +86,42 @@ class SupersededProposalTest {
     assertThat(runCommand(REPRINT + "./reprint").assertSuccess().errors())
         .doesNotContain("later reissue");
     assertThat(fixture.readCodes("reprint")).hasSize(1).isEqualTo(fixture.readCodes("second.html"));
+    assertThat(List.of(readLetter("reprint"), readLetter("second.html")))
+        .allSatisfy(text -> assertThat(text).contains("26 March 2130, 12:00 (UTC+02:00)"));
+    runCommand(REPRINT + "./outdated --postponement ./early.receipt")
+        .assertFailure(1, "postponement.superseded");
+  }
+
+  @Test
+  @Timeout(300)
+  void oneReplicaEstablishesNoStateButStopsOutdatedLetters(@TempDir Path directory)
+      throws Exception {
+    startReplicas(directory);
+    String postponement = logPostponement("early", "2130-03-05T12:00+01:00");
+    logPostponement("late", "2130-03-06T12:00+01:00");
+    String reissue = logReissue("first");
+    String board = "--addresses ./addresses.json";
+    String oneReplica =
+        "--json --timeout 10 --replica %1$s,%1$s/".formatted(addresses.getPublicUrls().getFirst());
+
+    for (String command : List.of(postponement + "./early.unknown", reissue + "./first.unknown")) {
+      JsonNode result = runCommand(command.replace(board, oneReplica)).assertSuccess().parseJson();
+      assertThat(result.has("superseded")).isFalse();
+      assertThat(result.path("state").asText()).isEqualTo("unknown");
+    }
+
+    runCommand(REPRINT + "./outdated --postponement ./early.unknown")
+        .assertFailure(1, "postponement.superseded");
+    String letter = "reissue letter ./first.unknown --output ./first.html" + LETTER;
+    runCommand(letter).assertFailure(1, "postponement.missing");
+    assertThat(runCommand(letter.replace(".html", ".csv --format csv")).assertSuccess().errors())
+        .contains("the close was postponed");
+    assertThat(runCommand(letter + " --postponement ./late.receipt").assertSuccess().errors())
+        .contains("could not tell whether a later change");
+  }
+
+  private String readLetter(String name) throws IOException {
+    return Files.readString(Directories.listFiles(fixture.resolvePath(name)).getFirst());
   }
 
   private void startReplicas(Path directory) throws Exception {

@@ -1,13 +1,17 @@
 package org.mixvote.replica;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatIOException;
 import static org.mixvote.replica.LocalElection.TIMEOUT;
 import static org.mixvote.replica.LocalElection.getError;
 
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.condition.EnabledOnOs;
+import org.junit.jupiter.api.condition.OS;
 import org.junit.jupiter.api.io.TempDir;
 import org.mixvote.client.status.ElectionStatus;
 import org.mixvote.client.status.StatusClient;
@@ -63,19 +67,55 @@ class PendingPostponementsTest {
     }
   }
 
+  @Test
+  @EnabledOnOs(OS.LINUX)
+  void postponementThatIsUnreadableAtTheStartIsReadAgain() throws Exception {
+    try (LocalElection local = new LocalElection(directory, 1, 1)) {
+      Path pendingFile =
+          Files.createDirectories(directory.resolve("replica-0/postponements")).resolve("0");
+      // A regular file whose first read fails with EIO, even for root.
+      Files.createSymbolicLink(pendingFile, Path.of("/proc/self/mem"));
+      assertThatIOException().isThrownBy(() -> Files.readAllBytes(pendingFile));
+      local.startReplica(0);
+      HttpEndpoint endpoint = local.openEndpoint(0);
+
+      Files.move(
+          Files.write(directory.resolve("intact"), signPostponement(local, 0)),
+          pendingFile,
+          StandardCopyOption.ATOMIC_MOVE);
+
+      while (fetchStatus(endpoint).rescheduleCount() == 0) {
+        Thread.sleep(50);
+      }
+      assertThat(fetchStatus(endpoint).closeTimeMs())
+          .isEqualTo(
+              local
+                  .getElection()
+                  .getManifest()
+                  .getClosingTime()
+                  .plusHours(1)
+                  .toInstant()
+                  .toEpochMilli());
+    }
+  }
+
   private static ElectionStatus fetchStatus(HttpEndpoint endpoint) {
     return StatusClient.fetchStatus(endpoint, TIMEOUT).join();
   }
 
   private static String submitPostponement(
       LocalElection local, HttpEndpoint endpoint, int sequenceNumber) {
+    byte[] entry = signPostponement(local, sequenceNumber);
+    return getError(endpoint.post("/v1/entries", entry, Receipt.MAXIMUM_BYTE_COUNT, TIMEOUT));
+  }
+
+  private static byte[] signPostponement(LocalElection local, int sequenceNumber) {
     Manifest manifest = local.getElection().getManifest();
     Reschedule reschedule =
         new Reschedule(
             sequenceNumber,
             manifest.getOpeningTime().toInstant().toEpochMilli(),
             manifest.getClosingTime().plusHours(sequenceNumber + 1L).toInstant().toEpochMilli());
-    byte[] entry = local.getElection().signReschedule(reschedule).toEntry();
-    return getError(endpoint.post("/v1/entries", entry, Receipt.MAXIMUM_BYTE_COUNT, TIMEOUT));
+    return local.getElection().signReschedule(reschedule).toEntry();
   }
 }

@@ -90,7 +90,8 @@ public record Mailing(
         registrarIndex,
         pageUrl,
         defaultLanguage,
-        closingTime.withOffsetSameInstant(LocalOffsets.selectOffset(manifest, offset)),
+        closingTime.withOffsetSameInstant(
+            LocalOffsets.selectOffset(manifest, closingTime.withOffsetSameInstant(offset))),
         pageHash);
   }
 

@@ -13,13 +13,15 @@ import org.mixvote.election.state.time.Schedule;
  * What a proposal must know of the board. Times are epoch milliseconds.
  *
  * @param suspendedTimeMs the time of the suspending tick, while polls are suspended
+ * @param embargoTimeMs the end of the embargo, if a replica has reported one
  */
 public record CurrentSchedule(
     long openingTimeMs,
     long closingTimeMs,
     int rescheduleCount,
     OptionalLong suspendedTimeMs,
-    boolean hasClosed) {
+    boolean hasClosed,
+    OptionalLong embargoTimeMs) {
   static CurrentSchedule from(ElectionStatus status) {
     boolean isSuspended = status.phase().equals("suspended");
     return new CurrentSchedule(
@@ -27,7 +29,10 @@ public record CurrentSchedule(
         status.closeTimeMs(),
         status.rescheduleCount(),
         isSuspended ? OptionalLong.of(status.waiting().sinceTimeMs()) : OptionalLong.empty(),
-        !isSuspended && status.boardTimeMs() >= status.closeTimeMs());
+        !isSuspended && status.boardTimeMs() >= status.closeTimeMs(),
+        status.embargoTimeMs() == null
+            ? OptionalLong.empty()
+            : OptionalLong.of(status.embargoTimeMs()));
   }
 
   /** Returns the schedule of a board that has logged no postponement. */
@@ -38,7 +43,8 @@ public record CurrentSchedule(
         schedule.closingTimeMs(),
         0,
         OptionalLong.empty(),
-        /* hasClosed= */ false);
+        /* hasClosed= */ false,
+        OptionalLong.empty());
   }
 
   /** Returns the schedule of a board whose last postponement is {@code entry}. */
@@ -51,6 +57,7 @@ public record CurrentSchedule(
         last.closingTimeMs(),
         last.sequenceNumber() + 1,
         OptionalLong.empty(),
-        /* hasClosed= */ false);
+        /* hasClosed= */ false,
+        OptionalLong.empty());
   }
 }

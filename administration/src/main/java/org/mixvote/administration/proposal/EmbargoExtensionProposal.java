@@ -36,8 +36,8 @@ public record EmbargoExtensionProposal(
     }
     long postponementMs =
         Math.max(0, current.closingTimeMs() - manifest.getClosingTime().toInstant().toEpochMilli());
-    Instant earliestTime =
-        Collections.max(List.of(now, Instant.ofEpochMilli(initialTimeMs + postponementMs)));
+    long currentTimeMs = current.embargoTimeMs().orElse(initialTimeMs + postponementMs);
+    Instant earliestTime = Collections.max(List.of(now, Instant.ofEpochMilli(currentTimeMs)));
     Duration delay = Duration.between(earliestTime, embargoTime.toInstant());
     if (!delay.isPositive() || delay.compareTo(MAXIMUM_DELAY) > 0) {
       throw new VerificationException(

@@ -6,7 +6,6 @@ import java.net.URI;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
-import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.ArrayBlockingQueue;
@@ -14,6 +13,7 @@ import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import org.mixvote.client.board.BoardConnection;
 import org.mixvote.client.status.ElectionStatus;
@@ -31,62 +31,95 @@ import org.mixvote.transport.http.HttpStatusException;
 /** The requests to the replicas' public listeners that only proposals need. */
 public final class ProposalClient implements AutoCloseable {
   private static final Duration PROBE_TIMEOUT = Duration.ofSeconds(5);
+  private static final Duration POLL_INTERVAL = Duration.ofMillis(250);
 
   private final Vertx vertx = VertxFactory.createVertx(1);
   private final Manifest manifest;
   private final List<URI> replicaUrls;
+  private final List<HttpEndpoint> endpoints;
   private final Duration timeout;
 
   public ProposalClient(Manifest manifest, List<URI> replicaUrls, Duration timeout) {
     this.manifest = manifest;
     this.replicaUrls = List.copyOf(replicaUrls);
+    this.endpoints = replicaUrls.stream().map(url -> HttpEndpoint.open(vertx, url)).toList();
     this.timeout = timeout;
   }
 
   /**
-   * Returns the schedule that f + 1 URLs report or, with a warning, the commonest one. It is
+   * Returns the schedule that f + 1 replicas report or, with a warning, the commonest one. It is
    * unsigned, but a wrong one can only make the board refuse the proposal.
    *
    * @return empty if no replica answers
    */
   public Optional<CurrentSchedule> fetchSchedule(Consumer<String> warnings) throws IOException {
-    int requiredCount = manifest.getLogIdentity().getWeakQuorumSize();
-    BlockingQueue<CompletableFuture<ElectionStatus>> replies =
-        new ArrayBlockingQueue<>(replicaUrls.size());
-    for (URI url : replicaUrls) {
-      CompletableFuture<ElectionStatus> reply =
-          StatusClient.fetchStatus(HttpEndpoint.open(vertx, url), timeout);
-      var _ = reply.whenComplete((_, _) -> replies.add(reply));
-    }
-    List<CurrentSchedule> schedules = new ArrayList<>();
     List<String> failures = new ArrayList<>();
-    for (int index = 0; index < replicaUrls.size(); index++) {
+    ScheduleReports reports = collectReports(_ -> true, timeout, failures::add);
+    if (reports.findAgreedSchedule().isEmpty()) {
+      warnings.accept(
+          "fewer than %s replicas report the same schedule; the failures are %s"
+              .formatted(manifest.getLogIdentity().getWeakQuorumSize(), failures));
+    }
+    return reports.findCommonestSchedule();
+  }
+
+  /**
+   * Reads the schedule after the entry of {@code receipt}. If enough replicas answer but some lag,
+   * it repeats the requests until the timeout.
+   */
+  public ScheduleReports fetchReportsAfter(Receipt receipt) throws IOException {
+    long deadline = System.nanoTime() + timeout.toNanos();
+    Duration remaining = timeout;
+    while (true) {
+      ScheduleReports reports =
+          collectReports(status -> isCurrent(status, receipt), remaining, _ -> {});
+      if (reports.findAgreedSchedule().isPresent()
+          || !reports.hasEnoughReplicas()
+          || System.nanoTime() >= deadline) {
+        return reports;
+      }
+      remaining =
+          Collections.max(List.of(Duration.ofNanos(deadline - System.nanoTime()), PROBE_TIMEOUT));
       try {
-        schedules.add(CurrentSchedule.from(replies.take().get()));
-        if (Collections.frequency(schedules, schedules.getLast()) >= requiredCount) {
-          return Optional.of(schedules.getLast());
-        }
-      } catch (ExecutionException failure) {
-        failures.add(String.valueOf(failure.getMessage()));
+        Thread.sleep(POLL_INTERVAL);
       } catch (InterruptedException interruption) {
         throw Futures.convertInterruption(interruption);
       }
     }
-    warnings.accept(
-        "fewer than %s replicas report the same schedule; the failures are %s"
-            .formatted(requiredCount, failures));
-    return schedules.stream()
-        .max(
-            Comparator.comparingInt(
-                    (CurrentSchedule schedule) -> Collections.frequency(schedules, schedule))
-                .thenComparingInt(CurrentSchedule::rescheduleCount));
   }
 
-  /** Returns the number of postponements that f + 1 URLs report, or else 0. */
-  public int fetchRescheduleCount() throws IOException {
-    List<String> warnings = new ArrayList<>();
-    Optional<CurrentSchedule> schedule = fetchSchedule(warnings::add);
-    return warnings.isEmpty() ? schedule.orElseThrow().rescheduleCount() : 0;
+  /** A replica that is rejoining or cut off can lack later changes, unless it has the outcome. */
+  private static boolean isCurrent(ElectionStatus status, Receipt receipt) {
+    return status.replica().logSize() > receipt.getIndex()
+        && (status.replica().availability().equals("ready") || status.result() != null);
+  }
+
+  /** Asks every replica once, and returns as soon as f + 1 agree. */
+  private ScheduleReports collectReports(
+      Predicate<ElectionStatus> isCurrent, Duration requestTimeout, Consumer<String> failures)
+      throws IOException {
+    BlockingQueue<CompletableFuture<ElectionStatus>> replies =
+        new ArrayBlockingQueue<>(replicaUrls.size());
+    for (HttpEndpoint endpoint : endpoints) {
+      CompletableFuture<ElectionStatus> reply =
+          StatusClient.fetchStatus(endpoint, requestTimeout)
+              .thenApply(status -> StatusClient.requireElection(status, manifest.getElectionId()));
+      var _ = reply.whenComplete((_, _) -> replies.add(reply));
+    }
+    ScheduleReports reports =
+        new ScheduleReports(manifest.getLogIdentity().getWeakQuorumSize(), isCurrent);
+    for (int index = 0;
+        index < endpoints.size() && reports.findAgreedSchedule().isEmpty();
+        index++) {
+      try {
+        reports.addStatus(replies.take().get());
+      } catch (ExecutionException failure) {
+        failures.accept(String.valueOf(failure.getMessage()));
+      } catch (InterruptedException interruption) {
+        throw Futures.convertInterruption(interruption);
+      }
+    }
+    return reports;
   }
 
   /** Returns the verified receipt of {@code entry}. Repeating the call gives the same log index. */
@@ -111,10 +144,10 @@ public final class ProposalClient implements AutoCloseable {
   /** Offers {@code postponement} to every replica, and counts those that keep it pending. */
   private long countHolders(byte[] postponement) {
     List<CompletableFuture<Boolean>> replies =
-        replicaUrls.stream()
+        endpoints.stream()
             .map(
-                url ->
-                    HttpEndpoint.open(vertx, url)
+                endpoint ->
+                    endpoint
                         .post(
                             "/v1/entries", postponement, Receipt.MAXIMUM_BYTE_COUNT, PROBE_TIMEOUT)
                         .handle((_, failure) -> isPending(failure)))

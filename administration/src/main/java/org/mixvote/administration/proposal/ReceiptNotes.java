@@ -1,6 +1,7 @@
 package org.mixvote.administration.proposal;
 
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.io.IOException;
 import java.nio.file.Path;
@@ -8,18 +9,21 @@ import java.time.ZoneOffset;
 import java.util.Optional;
 import java.util.regex.Pattern;
 import org.mixvote.election.json.DocumentFiles;
+import org.mixvote.election.manifest.Manifest;
+import org.mixvote.tlog.checkpoint.Receipt;
 
 /**
  * What the submitter of a proposal knew beyond its receipt, for registrars who are offline. The
  * notes follow the receipt's text unsigned, so they can only stop a letter or select a UTC offset.
  *
- * @param isSuperseded whether a later change had replaced the logged one
+ * @param state whether a later change had replaced the logged one
  * @param rescheduleCount the postponements on the board, or 0 if unknown
  * @param closingOffset of a postponed close, if a clock change precedes it
  */
 public record ReceiptNotes(
-    boolean isSuperseded, int rescheduleCount, Optional<ZoneOffset> closingOffset) {
+    ChangeState state, int rescheduleCount, Optional<ZoneOffset> closingOffset) {
   private static final String SUPERSEDED = "note:superseded";
+  private static final String UNKNOWN_STATE = "note:state-unknown";
   private static final String RESCHEDULE_COUNT = "note:postponements:";
   private static final String CLOSING_OFFSET = "note:closing-offset:";
 
@@ -29,15 +33,28 @@ public record ReceiptNotes(
         bytes -> {
           String text = new String(bytes, ISO_8859_1).replaceAll("[^\\w:+-]", "");
           return new ReceiptNotes(
-              text.contains(SUPERSEDED),
+              text.contains(UNKNOWN_STATE)
+                  ? ChangeState.UNKNOWN
+                  : ChangeState.of(text.contains(SUPERSEDED)),
               findValue(text, RESCHEDULE_COUNT + "(\\d{1,4})").map(Integer::parseInt).orElse(0),
               findValue(text, CLOSING_OFFSET + "(Z|[+-](?:0\\d|1[0-7]):[0-5]\\d)")
                   .map(ZoneOffset::of));
         });
   }
 
-  public String formatLines() {
-    return (isSuperseded ? SUPERSEDED + "\n" : "")
+  public boolean isSuperseded() {
+    return state == ChangeState.SUPERSEDED;
+  }
+
+  /** Returns the content of a receipt file: {@code receipt} and these notes. */
+  public byte[] formatFile(Receipt receipt, Manifest manifest) {
+    return (new String(receipt.toText(manifest.getLogIdentity()), UTF_8) + formatLines())
+        .getBytes(UTF_8);
+  }
+
+  private String formatLines() {
+    return (isSuperseded() ? SUPERSEDED + "\n" : "")
+        + (state == ChangeState.UNKNOWN ? UNKNOWN_STATE + "\n" : "")
         + (rescheduleCount > 0 ? RESCHEDULE_COUNT + rescheduleCount + "\n" : "")
         + closingOffset.map(offset -> CLOSING_OFFSET + offset + "\n").orElse("");
   }

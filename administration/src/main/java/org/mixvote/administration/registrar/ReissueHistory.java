@@ -4,6 +4,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Optional;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.mixvote.administration.output.PrivateFiles;
@@ -12,9 +13,13 @@ import org.mixvote.election.json.DocumentFiles;
 import org.mixvote.election.json.Json;
 import org.mixvote.math.Point;
 
-/** What a registrar has signed and printed for reissues, with one file for each such voter. */
+/**
+ * What a registrar has signed and printed for reissues, with one file for each such voter, and the
+ * latest postponement that it has printed.
+ */
 public record ReissueHistory(Path directory) {
   private static final int FORMAT_VERSION = 1;
+  private static final String POSTPONEMENT_FILE_NAME = "postponement.receipt";
 
   /** The logged reissue for which a letter was written, and the new address unless it is empty. */
   public record Replacement(
@@ -67,12 +72,26 @@ public record ReissueHistory(Path directory) {
     writeHistory(rollIndex, readHistory(rollIndex).signedKeys(), replacement);
   }
 
-  private void writeHistory(int rollIndex, List<Point> signedKeys, @Nullable Replacement latest)
-      throws IOException {
+  /** Returns the stored receipt of the latest postponement. */
+  public Optional<Path> findPostponementFile() {
+    Path file = directory.resolve(POSTPONEMENT_FILE_NAME);
+    return Files.notExists(file) ? Optional.empty() : Optional.of(file);
+  }
+
+  public void recordPostponement(byte[] receiptText) throws IOException {
+    writeFile(directory.resolve(POSTPONEMENT_FILE_NAME), receiptText);
+  }
+
+  private void writeFile(Path file, byte[] content) throws IOException {
     if (Files.notExists(directory)) {
       PrivateFiles.createDirectory(directory);
     }
-    DurableFiles.writeFile(
+    DurableFiles.writeFile(file, content);
+  }
+
+  private void writeHistory(int rollIndex, List<Point> signedKeys, @Nullable Replacement latest)
+      throws IOException {
+    writeFile(
         resolveFile(rollIndex),
         Json.encodePretty(new VoterHistory(FORMAT_VERSION, signedKeys, latest)));
   }

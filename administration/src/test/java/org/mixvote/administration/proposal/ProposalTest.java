@@ -13,12 +13,16 @@ import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.Set;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.mixvote.administration.TestSetup;
+import org.mixvote.administration.output.LocalOffsets;
 import org.mixvote.client.statement.CredentialRecord;
 import org.mixvote.client.statement.PollState;
 import org.mixvote.client.voting.CredentialView;
@@ -151,6 +155,19 @@ class ProposalTest {
             "3 of 4 replicas");
   }
 
+  @ParameterizedTest
+  @CsvSource({
+    "2030-06-03T12:00+01:00, +02:00",
+    "2030-06-03T12:00+03:00, +02:00",
+    "2030-06-03T12:00+02:30, +02:00",
+    "2030-10-26T12:00+01:00, +02:00",
+    "2030-10-27T12:00+01:00, +01:00",
+    "2030-10-27T12:00+02:00, +02:00"
+  })
+  void keepsAnotherOffsetOnlyAfterAClockChange(OffsetDateTime time, ZoneOffset expected) {
+    assertThat(LocalOffsets.selectOffset(manifest, time)).isEqualTo(expected);
+  }
+
   @Test
   void readsAProposalOnlyForItsElection() throws IOException {
     Path file = directory.resolve("proposal.json");
@@ -202,7 +219,8 @@ class ProposalTest {
             schedule.closingTimeMs(),
             schedule.rescheduleCount(),
             schedule.suspendedTimeMs(),
-            schedule.hasClosed()),
+            schedule.hasClosed(),
+            OptionalLong.empty()),
         closingTime,
         Instant.EPOCH);
   }

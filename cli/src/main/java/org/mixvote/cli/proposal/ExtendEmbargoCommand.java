@@ -1,11 +1,17 @@
 package org.mixvote.cli.proposal;
 
 import java.io.IOException;
+import java.util.Optional;
+import java.util.OptionalLong;
+import org.mixvote.administration.proposal.ChangeState;
 import org.mixvote.administration.proposal.CurrentSchedule;
 import org.mixvote.administration.proposal.EmbargoExtensionProposal;
 import org.mixvote.administration.proposal.Proposal;
+import org.mixvote.administration.proposal.ReceiptNotes;
+import org.mixvote.administration.proposal.ScheduleReports;
 import org.mixvote.cli.CommandClock;
 import org.mixvote.client.voting.VoterClient;
+import org.mixvote.election.entry.ElectionEntry;
 import org.mixvote.election.manifest.Manifest;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -35,9 +41,15 @@ public final class ExtendEmbargoCommand {
 
     @Override
     Proposal<?> createProposal(Manifest manifest, VoterClient client) throws IOException {
+      CurrentSchedule current =
+          fetchSchedule(manifest).orElseGet(() -> CurrentSchedule.createInitial(manifest));
+      if (current.embargoTimeMs().isEmpty() && manifest.getRules().embargoTimeMs() != 0) {
+        output.printProgress(
+            "warning: the replicas did not report the current embargo time, so the proposal assumes that it was never extended");
+      }
       return EmbargoExtensionProposal.create(
           manifest,
-          fetchSchedule(manifest).orElseGet(() -> CurrentSchedule.createInitial(manifest)),
+          current,
           ProposalSteps.parseTime("--embargo-time", embargoTimeText),
           time.getClock().instant());
     }
@@ -61,6 +73,26 @@ public final class ExtendEmbargoCommand {
   static final class Submit extends ProposalSteps.Submit<EmbargoExtensionProposal> {
     Submit() {
       super(EmbargoExtensionProposal.class);
+    }
+
+    @Override
+    ReceiptNotes fetchNotes(
+        EmbargoExtensionProposal proposal,
+        ElectionEntry entry,
+        Manifest manifest,
+        ScheduleReports reports,
+        VoterClient voterClient) {
+      OptionalLong currentTimeMs =
+          reports
+              .findAgreedSchedule()
+              .map(CurrentSchedule::embargoTimeMs)
+              .orElse(OptionalLong.empty());
+      ChangeState state =
+          currentTimeMs.isPresent()
+              ? ChangeState.of(
+                  currentTimeMs.getAsLong() > proposal.embargoTime().toInstant().toEpochMilli())
+              : ChangeState.UNKNOWN;
+      return new ReceiptNotes(state, 0, Optional.empty());
     }
   }
 }

@@ -8,12 +8,13 @@ import java.time.temporal.ChronoUnit;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 import org.mixvote.administration.output.LocalOffsets;
+import org.mixvote.administration.proposal.ChangeState;
 import org.mixvote.administration.proposal.CurrentSchedule;
 import org.mixvote.administration.proposal.PostponementProposal;
 import org.mixvote.administration.proposal.Proposal;
-import org.mixvote.administration.proposal.ProposalClient;
 import org.mixvote.administration.proposal.ProposalFiles;
 import org.mixvote.administration.proposal.ReceiptNotes;
+import org.mixvote.administration.proposal.ScheduleReports;
 import org.mixvote.cli.CommandClock;
 import org.mixvote.client.voting.VoterClient;
 import org.mixvote.election.entry.ElectionEntry;
@@ -105,13 +106,17 @@ public final class PostponeCommand {
         PostponementProposal proposal,
         ElectionEntry entry,
         Manifest manifest,
-        ProposalClient client,
-        VoterClient voterClient)
-        throws IOException {
+        ScheduleReports reports,
+        VoterClient voterClient) {
       return new ReceiptNotes(
-          client.fetchRescheduleCount() > proposal.sequenceNumber() + 1,
-          0,
-          Optional.of(LocalOffsets.selectOffset(manifest, proposal.closingTime().getOffset()))
+          reports
+              .findAgreedSchedule()
+              .map(
+                  schedule ->
+                      ChangeState.of(schedule.rescheduleCount() > proposal.sequenceNumber() + 1))
+              .orElse(ChangeState.UNKNOWN),
+          reports.getRescheduleCount(),
+          Optional.of(LocalOffsets.selectOffset(manifest, proposal.closingTime()))
               .filter(offset -> !offset.equals(manifest.getClosingTime().getOffset())));
     }
   }

@@ -2,7 +2,6 @@ package org.mixvote.cli.proposal;
 
 import java.io.Console;
 import java.io.IOException;
-import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.time.OffsetDateTime;
 import java.util.List;
@@ -12,12 +11,14 @@ import java.util.Optional;
 import java.util.TreeMap;
 import java.util.concurrent.Callable;
 import org.mixvote.administration.draft.ElectionTimes;
+import org.mixvote.administration.proposal.ChangeState;
 import org.mixvote.administration.proposal.CurrentSchedule;
 import org.mixvote.administration.proposal.Proposal;
 import org.mixvote.administration.proposal.ProposalClient;
 import org.mixvote.administration.proposal.ProposalFiles;
 import org.mixvote.administration.proposal.QuorumProposal;
 import org.mixvote.administration.proposal.ReceiptNotes;
+import org.mixvote.administration.proposal.ScheduleReports;
 import org.mixvote.cli.BoardOptions;
 import org.mixvote.cli.ExitStatus;
 import org.mixvote.cli.ManifestOptions;
@@ -203,16 +204,13 @@ final class ProposalSteps {
       return board.runWithLocalManifest(this::submitProposal);
     }
 
-    /** Reads the board after {@code entry} is logged, which may have been long ago. */
-    ReceiptNotes fetchNotes(
+    /** Returns the present state of {@code entry}, which may have been logged long ago. */
+    abstract ReceiptNotes fetchNotes(
         P proposal,
         ElectionEntry entry,
         Manifest manifest,
-        ProposalClient client,
-        VoterClient voterClient)
-        throws IOException {
-      return new ReceiptNotes(/* isSuperseded= */ false, 0, Optional.empty());
-    }
+        ScheduleReports reports,
+        VoterClient voterClient);
 
     private int submitProposal(Manifest manifest, VoterClient voterClient) throws IOException {
       P proposal = readProposal(manifest);
@@ -220,31 +218,34 @@ final class ProposalSteps {
           ProposalFiles.assembleEntry((Proposal<?>) proposal, manifest, signatureFiles);
       try (ProposalClient client = openClient(manifest, board)) {
         Receipt receipt = client.submitEntry(entry);
-        ReceiptNotes notes;
-        try {
-          notes = fetchNotes(proposal, entry, manifest, client, voterClient);
-        } catch (IOException failure) {
-          DurableFiles.createFile(receiptFile, receipt.toText(manifest.getLogIdentity()));
-          output.printResult(
-              Map.of("log_index", receipt.getIndex()),
-              "The change is log entry %s, with the receipt %s. Too few replicas answered to tell its state, so a later change may have superseded it: %s"
-                  .formatted(receipt.getIndex(), receiptFile, failure.getMessage()));
-          return ExitStatus.SUCCESS;
-        }
-        String text =
-            new String(receipt.toText(manifest.getLogIdentity()), StandardCharsets.UTF_8)
-                + notes.formatLines();
-        DurableFiles.createFile(receiptFile, text.getBytes(StandardCharsets.UTF_8));
-        output.printResult(
-            new TreeMap<>(
-                Map.of("log_index", receipt.getIndex(), "superseded", notes.isSuperseded())),
-            notes.isSuperseded()
-                ? "The change is log entry %s, but a later one has superseded it. Letters need the receipt of the latest change, not %s."
-                    .formatted(receipt.getIndex(), receiptFile)
-                : "The change is in effect, as log entry %s. Send %s to every %s."
-                    .formatted(receipt.getIndex(), receiptFile, proposal.getSignerRole()));
+        ReceiptNotes notes =
+            fetchNotes(proposal, entry, manifest, client.fetchReportsAfter(receipt), voterClient);
+        DurableFiles.createFile(receiptFile, notes.formatFile(receipt, manifest));
+        printState(proposal, receipt.getIndex(), notes.state());
         return ExitStatus.SUCCESS;
       }
+    }
+
+    private void printState(P proposal, long logIndex, ChangeState state) {
+      Map<String, Object> result =
+          new TreeMap<>(
+              Map.of("log_index", logIndex, "state", state.name().toLowerCase(Locale.ROOT)));
+      if (state != ChangeState.UNKNOWN) {
+        result.put("superseded", state == ChangeState.SUPERSEDED);
+      }
+      output.printResult(
+          result,
+          switch (state) {
+            case IN_EFFECT ->
+                "The change is in effect, as log entry %s. Send %s to every %s."
+                    .formatted(logIndex, receiptFile, proposal.getSignerRole());
+            case SUPERSEDED ->
+                "The change is log entry %s, but a later one has superseded it. Use the receipt of the latest change, not %s."
+                    .formatted(logIndex, receiptFile);
+            case UNKNOWN ->
+                "The change is log entry %s, with the receipt %s. Too few replicas reported its state, so a later change may have superseded it. Repeat this command to find out."
+                    .formatted(logIndex, receiptFile);
+          });
     }
   }
 

@@ -8,11 +8,12 @@ import java.util.Optional;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
 import org.mixvote.administration.letters.LetterWriter;
+import org.mixvote.administration.proposal.ChangeState;
 import org.mixvote.administration.proposal.Proposal;
-import org.mixvote.administration.proposal.ProposalClient;
 import org.mixvote.administration.proposal.ProposalFiles;
 import org.mixvote.administration.proposal.ReceiptNotes;
 import org.mixvote.administration.proposal.ReissueProposal;
+import org.mixvote.administration.proposal.ScheduleReports;
 import org.mixvote.administration.registrar.RegistrarDirectory;
 import org.mixvote.administration.voters.NumberedVoter;
 import org.mixvote.cli.ExitStatus;
@@ -108,18 +109,30 @@ public final class ReissueCommand {
         ReissueProposal proposal,
         ElectionEntry entry,
         Manifest manifest,
-        ProposalClient client,
-        VoterClient voterClient)
-        throws IOException {
-      byte[] currentKey =
-          Futures.await(voterClient.fetchCredential(proposal.voterNumber(), board.getTimeout()))
-              .credential()
-              .getPublicKeyBytes();
-      // An answer from before the entry has the replaced key.
-      boolean isSuperseded =
-          !Arrays.equals(currentKey, ((ReissueEntry) entry).computeNewKey().toBytes())
-              && !Arrays.equals(currentKey, proposal.replacedKey().toBytes());
-      return new ReceiptNotes(isSuperseded, client.fetchRescheduleCount(), Optional.empty());
+        ScheduleReports reports,
+        VoterClient voterClient) {
+      return new ReceiptNotes(
+          fetchState(proposal, (ReissueEntry) entry, voterClient),
+          reports.getRescheduleCount(),
+          Optional.empty());
+    }
+
+    private ChangeState fetchState(
+        ReissueProposal proposal, ReissueEntry entry, VoterClient voterClient) {
+      try {
+        byte[] currentKey =
+            Futures.await(voterClient.fetchCredential(proposal.voterNumber(), board.getTimeout()))
+                .credential()
+                .getPublicKeyBytes();
+        // An answer from before the entry has the replaced key.
+        return ChangeState.of(
+            !Arrays.equals(currentKey, entry.computeNewKey().toBytes())
+                && !Arrays.equals(currentKey, proposal.replacedKey().toBytes()));
+      } catch (IOException failure) {
+        output.printProgress(
+            "warning: cannot read the current credential: " + failure.getMessage());
+        return ChangeState.UNKNOWN;
+      }
     }
   }
 
@@ -163,12 +176,9 @@ public final class ReissueCommand {
             "reissue.superseded",
             "a later reissue has revoked the codes of %s; use its receipt".formatted(receiptFile));
       }
-      if (notes.rescheduleCount() > 0 && !letters.hasPostponement()) {
-        output.printProgress(
-            "warning: the close was postponed, but without --postponement the letter states the original time");
-      }
+      LetterOptions.warnOfUnknownState(notes, receiptFile, output);
       RegistrarDirectory source = data.openDirectory(key);
-      LetterWriter writer = letters.createWriter(manifest, source, notes.rescheduleCount());
+      LetterWriter writer = letters.createWriter(manifest, source, notes.rescheduleCount(), output);
       NumberedVoter recipient = writer.writeReissuedLetter(receipt, newAddress, letterFile);
       LetterOptions.warnOfLaterReissue(source, recipient.rollIndex(), output);
       if (writer.lacksLanguage(recipient.voter())) {

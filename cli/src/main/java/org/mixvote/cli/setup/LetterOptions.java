@@ -3,6 +3,7 @@ package org.mixvote.cli.setup;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.Objects;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 import org.mixvote.administration.letters.LetterWriter;
 import org.mixvote.administration.letters.MailMergeFormat;
@@ -10,15 +11,15 @@ import org.mixvote.administration.letters.Mailing;
 import org.mixvote.administration.letters.PrintFormat;
 import org.mixvote.administration.output.Language;
 import org.mixvote.administration.output.SpreadsheetCsv;
-import org.mixvote.administration.proposal.CurrentSchedule;
-import org.mixvote.administration.proposal.ProposalFiles;
+import org.mixvote.administration.proposal.ChangeState;
+import org.mixvote.administration.proposal.PostponementReceipt;
 import org.mixvote.administration.proposal.ReceiptNotes;
 import org.mixvote.administration.registrar.RegistrarDirectory;
+import org.mixvote.administration.registrar.ReissueHistory;
 import org.mixvote.cli.BoardOptions;
 import org.mixvote.cli.OutputOptions;
 import org.mixvote.common.Hash;
 import org.mixvote.common.VerificationException;
-import org.mixvote.election.entry.ElectionEntry;
 import org.mixvote.election.manifest.Manifest;
 import picocli.CommandLine.Option;
 
@@ -53,7 +54,8 @@ public final class LetterOptions {
   @Option(
       names = "--postponement",
       paramLabel = "RECEIPT",
-      description = "The receipt of the latest postponement, whose closing time is then printed.")
+      description =
+          "The receipt of the latest postponement, whose closing time this and all later letters state.")
   @Nullable Path postponementFile;
 
   public static void warnOfLaterReissue(
@@ -65,13 +67,19 @@ public final class LetterOptions {
     }
   }
 
-  public boolean hasPostponement() {
-    return postponementFile != null;
+  public static void warnOfUnknownState(
+      ReceiptNotes notes, Path receiptFile, OutputOptions output) {
+    if (notes.state() == ChangeState.UNKNOWN) {
+      output.printProgress(
+          "warning: 'submit' could not tell whether a later change has superseded %s. Repeat it before sending letters"
+              .formatted(receiptFile));
+    }
   }
 
   /** {@code rescheduleCount} postponements are known to be logged. */
   public LetterWriter createWriter(
-      Manifest manifest, RegistrarDirectory source, int rescheduleCount) throws IOException {
+      Manifest manifest, RegistrarDirectory source, int rescheduleCount, OutputOptions output)
+      throws IOException {
     Mailing mailing =
         new Mailing(
             manifest,
@@ -82,23 +90,58 @@ public final class LetterOptions {
     if (pageHash != null) {
       mailing = mailing.withPageHash(pageHash);
     }
-    if (postponementFile != null) {
-      ElectionEntry entry =
-          ElectionEntry.fromEntry(ProposalFiles.readReceipt(postponementFile, manifest).getEntry());
-      ReceiptNotes notes = ReceiptNotes.read(postponementFile);
-      if (notes.isSuperseded()
-          || CurrentSchedule.createAfter(entry).rescheduleCount() < rescheduleCount) {
-        throw new VerificationException(
-            "postponement.superseded",
-            "a later postponement has replaced that of %s; use its receipt"
-                .formatted(postponementFile));
-      }
-      mailing = mailing.withPostponement(entry);
-      mailing = notes.closingOffset().map(mailing::withClosingOffset).orElse(mailing);
+    source.requireManifest(manifest);
+    Optional<PostponementReceipt> latest =
+        selectPostponement(manifest, source.getReissueHistory(), rescheduleCount, output);
+    if (latest.isPresent()) {
+      mailing = mailing.withPostponement(latest.get().getEntry());
+      mailing =
+          latest.get().notes().closingOffset().map(mailing::withClosingOffset).orElse(mailing);
     }
     return new LetterWriter(
         source,
         mailing,
         format == Format.HTML ? new PrintFormat(mailing) : new MailMergeFormat(mailing, separator));
+  }
+
+  /**
+   * Returns the given postponement, which it stores, or else the stored one. Refuses an outdated
+   * one.
+   */
+  private Optional<PostponementReceipt> selectPostponement(
+      Manifest manifest, ReissueHistory history, int rescheduleCount, OutputOptions output)
+      throws IOException {
+    Optional<Path> storedFile = history.findPostponementFile();
+    Optional<PostponementReceipt> stored =
+        storedFile.isPresent()
+            ? Optional.of(PostponementReceipt.readFile(storedFile.get(), manifest))
+            : Optional.empty();
+    int storedCount = stored.map(PostponementReceipt::getRescheduleCount).orElse(0);
+    if (postponementFile == null) {
+      if (storedCount < rescheduleCount && format == Format.CSV) {
+        output.printProgress(
+            "warning: the close was postponed; check the closing time in the mail merge's template");
+      } else if (storedCount < rescheduleCount) {
+        throw new VerificationException(
+            "postponement.missing",
+            "the letter would state an outdated closing time; pass the receipt of postponement %s, from 'postpone submit', with --postponement"
+                .formatted(rescheduleCount));
+      }
+      return stored;
+    }
+    PostponementReceipt given = PostponementReceipt.readFile(postponementFile, manifest);
+    if (given.isSuperseded(Math.max(storedCount, rescheduleCount))) {
+      throw new VerificationException(
+          "postponement.superseded",
+          "a later postponement has replaced that of %s; use its receipt"
+              .formatted(postponementFile));
+    }
+    warnOfUnknownState(given.notes(), postponementFile, output);
+    // Another copy of the stored receipt can lack its notes.
+    if (given.getRescheduleCount() == storedCount && given.notes().closingOffset().isEmpty()) {
+      return stored;
+    }
+    history.recordPostponement(given.notes().formatFile(given.receipt(), manifest));
+    return Optional.of(given);
   }
 }

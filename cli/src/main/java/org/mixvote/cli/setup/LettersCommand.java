@@ -57,7 +57,7 @@ final class LettersCommand implements Callable<Integer> {
     Manifest manifest = manifestOptions.readManifest();
     IndexRange range = selectRange(manifest.getRollSize());
     RegistrarDirectory source = data.openDirectory(key);
-    LetterWriter writer = letters.createWriter(manifest, source, /* rescheduleCount= */ 0);
+    LetterWriter writer = letters.createWriter(manifest, source, /* rescheduleCount= */ 0, output);
     int size = Objects.requireNonNullElse(batchSize, writer.getDefaultBatchSize());
     UsageException.requireRange("--batch-size", size, 1, LetterWriter.MAXIMUM_BATCH_SIZE);
     Progress progress = new Progress(output::printProgress);

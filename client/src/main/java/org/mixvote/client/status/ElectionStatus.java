@@ -14,6 +14,7 @@ import org.mixvote.election.result.NamedTally;
  *
  * @param phase {@code key_ceremony}, {@code awaiting_opening}, {@code voting}, {@code suspended},
  *     {@code mixing}, {@code embargoed}, {@code decryption} or {@code finished}
+ * @param embargoTimeMs the current end of the embargo, if there is one
  */
 public record ElectionStatus(
     int formatVersion,
@@ -24,6 +25,7 @@ public record ElectionStatus(
     long closeTimeMs,
     long scheduledOpenTimeMs,
     int rescheduleCount,
+    @Nullable Long embargoTimeMs,
     ReplicaStatus replica,
     Turnout turnout,
     List<TrusteeStatus> trustees,

@@ -89,6 +89,20 @@ class EmbargoTest {
   }
 
   @Test
+  void postponementVoidsOnlyAnExtensionWhoseTimeItCovers() {
+    Schedule schedule = driver.getSnapshot().schedule();
+    driver.appendEntry(
+        ELECTION.signReschedule(
+            new Reschedule(0, schedule.openingTimeMs(), schedule.closingTimeMs() + 7000)));
+
+    assertThat(driver.findRejection(ELECTION.signEmbargoExtension(EMBARGO_TIME_MS + 7000)))
+        .contains(OBSOLETE);
+    driver.appendEntry(ELECTION.signEmbargoExtension(EMBARGO_TIME_MS + 7001));
+    sealCascade();
+    assertEmbargoEndsAt(EMBARGO_TIME_MS + 7001);
+  }
+
+  @Test
   void quorumCannotImposeAnEmbargo() {
     assertThat(
             new ElectionDriver(Scenarios.ELECTION)

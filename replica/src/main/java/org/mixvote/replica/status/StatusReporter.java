@@ -52,6 +52,7 @@ public final class StatusReporter {
         schedule.closedTimeMs().orElse(schedule.closingTimeMs()),
         schedule.openingTimeMs(),
         schedule.rescheduleCount(),
+        schedule.embargoTimeMs() == 0 ? null : schedule.embargoTimeMs(),
         describeReplica(board, counters),
         new ElectionStatus.Turnout(
             manifest.getRollSize(),
