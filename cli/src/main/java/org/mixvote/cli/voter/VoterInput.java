@@ -5,9 +5,12 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.SortedSet;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.function.Function;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.mixvote.administration.input.CsvTable;
 import org.mixvote.administration.input.TextFiles;
 import org.mixvote.cli.UsageException;
@@ -127,25 +130,31 @@ final class VoterInput {
   /** Does not quote {@code text} in its error: a misplaced line could be a code. */
   static int parseAnswer(Question question, String text) {
     List<String> choiceIds = question.choices().stream().map(Choice::id).toList();
+    List<Integer> idMatches = findAnswers(question, text, choice -> List.of(choice.id()));
+    SortedSet<Integer> answers = new TreeSet<>(idMatches);
+    answers.addAll(findAnswers(question, text, VoterInput::listLabels));
     if (choiceIds.contains(text.strip())) {
-      return choiceIds.indexOf(text.strip()) + 1;
+      answers.removeAll(idMatches);
+      answers.add(choiceIds.indexOf(text.strip()) + 1);
     }
-    List<Integer> answers =
-        new ArrayList<>(findAnswers(question, text, choice -> List.of(choice.id())));
-    if (answers.isEmpty()) {
-      answers.addAll(
-          findAnswers(
-              question, text, choice -> List.copyOf(choice.text().translations().values())));
-      if (findIndex(BLANK_ANSWERS, text) >= 0) {
-        answers.add(AnswerCodec.BLANK);
-      }
+    if (idMatches.isEmpty() && findIndex(BLANK_ANSWERS, text) >= 0) {
+      answers.add(AnswerCodec.BLANK);
     }
     if (answers.size() != 1) {
       throw new MalformedDataException(
-          "%sexpected one of %s, or - for blank"
-              .formatted(answers.isEmpty() ? "" : "the answer is ambiguous: ", choiceIds));
+          (answers.isEmpty()
+                  ? "expected one of %s, or - for blank"
+                  : "the answer is ambiguous: expected one of %s followed by \": \" and its text, or - for blank")
+              .formatted(choiceIds));
     }
     return answers.getFirst();
+  }
+
+  /** Returns each translation alone, and as the question lists it. */
+  private static List<String> listLabels(Choice choice) {
+    return choice.text().translations().values().stream()
+        .flatMap(text -> Stream.of(text, choice.id() + ": " + text))
+        .toList();
   }
 
   /** Returns the answer of each choice that has {@code text} among its {@code names}. */

@@ -40,6 +40,21 @@ class VoterInputTest {
   }
 
   @Test
+  void refusesAnIdThatIsTheTextOfAnotherChoice() {
+    Question question =
+        new Question(
+            "seats",
+            QUESTION.text(),
+            List.of(new Choice("1", createText("2", "2")), new Choice("2", createText("3", "3"))));
+
+    assertThatThrownBy(() -> VoterInput.parseAnswer(question, "2"))
+        .hasMessageContaining("the answer is ambiguous");
+    assertThat(List.of("1", "1: 2", "2: 3", "3"))
+        .map(text -> VoterInput.parseAnswer(question, text))
+        .containsExactly(1, 1, 2, 2);
+  }
+
+  @Test
   void refusesATextThatAlsoMeansBlank() {
     Question question =
         new Question(
