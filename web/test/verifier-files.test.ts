@@ -1,5 +1,6 @@
 /** The second verifier on damaged copies of an archive, and as a command. */
 import assert from "node:assert/strict";
+import { spawnSync } from "node:child_process";
 import { once } from "node:events";
 import { appendFile, cp, readFile, rm, writeFile } from "node:fs/promises";
 import { createServer, type RequestListener } from "node:http";
@@ -192,6 +193,29 @@ test("the command exits 1 for an unfinished board or another id, and 2 for wrong
     assert.doesNotMatch(stdout, /^VERIFIED/m);
   }
 });
+
+test(
+  "the command exits 1 if it cannot write its report",
+  { skip: process.platform !== "linux" },
+  () => {
+    const { directory, verdict } = loadSample("good-never-opened");
+    const { status, stderr } = spawnSync(
+      "sh",
+      [
+        "-c",
+        'exec "$@" >/dev/full',
+        "sh",
+        process.execPath,
+        "dist/verify.mjs",
+        directory,
+        `--election-id=${verdict.election_id}`,
+      ],
+      { encoding: "utf8" },
+    );
+    assert.match(stderr, /error: cannot write the report: ENOSPC/);
+    assert.equal(status, 1);
+  },
+);
 
 test("the command refuses a repeated option", async () => {
   const { directory, verdict } = loadSample("good-never-opened");

@@ -1,6 +1,7 @@
 /** The `verify` command. Its bundle is also the script of the worker threads. */
 import { readFileSync, statSync } from "node:fs";
 import { availableParallelism, totalmem } from "node:os";
+import { pipeline } from "node:stream/promises";
 import { parseArgs } from "node:util";
 import { parentPort } from "node:worker_threads";
 import { version } from "../../package.json";
@@ -118,11 +119,16 @@ async function runCommand(): Promise<number> {
     sources: options.sources,
     election_id: hex.encode(options.electionId),
   };
-  if (options.isJson) {
-    console.log(JSON.stringify({ ...header, ...report }));
-  } else {
-    console.log(`Report of ${PROGRAM} at ${header.time}\nElection id: ${header.election_id}`);
-    console.log(`Sources: ${header.sources.join(", ")}\n\n${formatReport(report)}`);
+  const text = options.isJson
+    ? JSON.stringify({ ...header, ...report })
+    : `Report of ${PROGRAM} at ${header.time}\nElection id: ${header.election_id}\n` +
+      `Sources: ${header.sources.join(", ")}\n\n${formatReport(report)}`;
+  try {
+    // console.log would ignore a full disk.
+    await pipeline([`${text}\n`], process.stdout);
+  } catch (error) {
+    console.error(`error: cannot write the report: ${(error as Error).message}`);
+    return 1;
   }
   if (!report.verified) {
     console.error(`error: ${report.failure}`);

@@ -92,6 +92,11 @@ public final class Main {
       Thread thread = Thread.currentThread();
       thread.getUncaughtExceptionHandler().uncaughtException(thread, error);
     }
+    if (exitStatus == ExitStatus.SUCCESS && System.out.checkError()) {
+      System.err.println(
+          "error: the command has finished, but cannot write its result to standard output");
+      exitStatus = ExitStatus.FAILURE;
+    }
     System.exit(exitStatus);
   }
 
