@@ -39,6 +39,10 @@ run_main_class() {
   exec_java "$JAVA_HOME" "$project_root/$1/target/lib" "${@:2}"
 }
 
+# The modules of the package's runtime that jdeps does not find.
+# shellcheck disable=SC2034
+extra_runtime_modules=jdk.charsets,jdk.incubator.vector,jdk.localedata,jdk.jcmd,jdk.jfr
+
 voting_page_file="$project_root/web/dist/index.html"
 
 # Installs the locked npm packages of web/, unless they are current.
