@@ -32,7 +32,8 @@ public final class PrecomputationDuty implements Duty {
     }
     if (snapshot.findCommitment(context.self()).isEmpty()
         && snapshot.admitsCommitments(context.self().role())) {
-      if (commitmentMessage == null) {
+      if (commitmentMessage == null
+          || context.publisher().hasStaleAcknowledgements(commitmentMessage)) {
         commitmentMessage = uploadCommitment();
       }
       context.publisher().publishMessage(commitmentMessage);

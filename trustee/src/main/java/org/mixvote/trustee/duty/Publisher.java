@@ -8,6 +8,7 @@ import java.util.function.BooleanSupplier;
 import org.mixvote.common.Hash;
 import org.mixvote.election.entry.TrusteeMessage;
 import org.mixvote.tlog.blob.Blob;
+import org.mixvote.tlog.blob.BlobReference;
 import org.mixvote.tlog.blob.StoredBlob;
 import org.mixvote.trustee.board.TrusteeBoard;
 import org.slf4j.Logger;
@@ -18,11 +19,16 @@ public final class Publisher {
   private static final Logger LOGGER = LoggerFactory.getLogger(Publisher.class);
   private static final Duration RESUBMISSION_INTERVAL = Duration.ofMillis(500);
 
+  /** Shorter than restoring a quorum of replicas two at a time, which discards unlogged blobs. */
+  private static final Duration ACKNOWLEDGEMENT_LIFETIME = Duration.ofSeconds(5);
+
   private final TrusteeBoard board;
   private final BooleanSupplier isStopped;
 
   /** Bounded by the number of entries that the election's rules allow one trustee. */
   private final Map<TrusteeMessage, Submission> submissions = new ConcurrentHashMap<>();
+
+  private final Map<BlobReference, Long> acknowledgementTimesNanos = new ConcurrentHashMap<>();
 
   private record Submission(CompletableFuture<?> outcome, long startNanos) {
     boolean isRetryDue() {
@@ -53,6 +59,20 @@ public final class Publisher {
           previous.outcome().handle((_, failure) -> String.valueOf(failure)).join());
     }
     submissions.put(message, new Submission(board.submitMessage(message), System.nanoTime()));
+  }
+
+  void recordAcknowledgements(BlobReference reference) {
+    acknowledgementTimesNanos.put(reference, System.nanoTime());
+  }
+
+  /** Tells whether the next submission of {@code message} needs a new upload of its blobs first. */
+  boolean hasStaleAcknowledgements(TrusteeMessage message) {
+    Submission previous = submissions.get(message);
+    long nowNanos = System.nanoTime();
+    return (previous == null || previous.isRetryDue())
+        && message.getBlobs().stream()
+            .mapToLong(blob -> acknowledgementTimesNanos.getOrDefault(blob.reference(), nowNanos))
+            .allMatch(timeNanos -> nowNanos - timeNanos > ACKNOWLEDGEMENT_LIFETIME.toNanos());
   }
 
   CompletableFuture<StoredBlob> uploadBlob(Blob blob) throws InterruptedException {

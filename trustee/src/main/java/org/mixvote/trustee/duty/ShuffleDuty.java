@@ -103,7 +103,7 @@ public final class ShuffleDuty implements Duty {
   /** Finishes all work that does not depend on the input, so that it costs no lease time. */
   private void publishReady(ElectionSnapshot snapshot, Cascade cascade, int attempt)
       throws IOException, InterruptedException {
-    if (keepList == null) {
+    if (keepList == null || needsNewUpload(keepList, attempt)) {
       StepTimer timer = context.startStep("ready", context.self());
       RecordSource records = context.prover().createKeepList(cascade.getInput().getBallotCount());
       timer.endPhase("shrink_commitment");
@@ -123,6 +123,13 @@ public final class ShuffleDuty implements Duty {
     if (mayPostReady.test(context.getNewestSnapshot())) {
       context.publisher().publishMessage(ready);
     }
+  }
+
+  private boolean needsNewUpload(StoredBlob storedKeepList, int attempt) {
+    ElectionSnapshot snapshot = context.getNewestSnapshot();
+    return !snapshot.blobs().contains(storedKeepList.reference())
+        && context.publisher().hasStaleAcknowledgements(new ReadyMessage(attempt, storedKeepList))
+        && mayPostReady.test(snapshot);
   }
 
   private ShuffleMessage uploadShuffle(Lease lease) throws IOException, InterruptedException {

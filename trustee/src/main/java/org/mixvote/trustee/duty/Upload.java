@@ -38,7 +38,9 @@ final class Upload implements AutoCloseable {
   StoredBlob awaitStorage(Runnable cancellationCheck) throws IOException, InterruptedException {
     while (true) {
       try {
-        return outcome.get(RECHECK_INTERVAL_MS, TimeUnit.MILLISECONDS);
+        StoredBlob stored = outcome.get(RECHECK_INTERVAL_MS, TimeUnit.MILLISECONDS);
+        context.publisher().recordAcknowledgements(reference);
+        return stored;
       } catch (ExecutionException exception) {
         throw new IOException(
             "upload of blob " + reference.id() + " failed: " + exception.getCause(), exception);
