@@ -13,13 +13,19 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.BooleanSupplier;
+import java.util.stream.IntStream;
+import org.mixvote.board.message.Vote;
+import org.mixvote.board.message.VoteStatement;
 import org.mixvote.board.state.BoardTimeouts;
 import org.mixvote.board.state.Entry;
 import org.mixvote.board.state.Participation;
 import org.mixvote.board.state.StateMachine;
+import org.mixvote.board.storage.RocksBoardStore;
+import org.mixvote.board.storage.StoreOwner;
 import org.mixvote.board.testing.ReplicaKeys;
 import org.mixvote.board.testing.WriteOnceStateMachine;
 import org.mixvote.tlog.LogIdentity;
+import org.mixvote.tlog.ReplicaSignature;
 import org.mixvote.transport.Futures;
 
 /** Boards in this process, on loopback sockets and real disks. */
@@ -128,6 +134,19 @@ final class BoardCluster implements AutoCloseable {
 
   void stopAllReplicas() {
     List.copyOf(boards.keySet()).forEach(this::stopReplica);
+  }
+
+  /** Returns the votes of the first quorum of replicas. */
+  List<Vote> signVotes(VoteStatement statement) {
+    byte[] message = statement.toSignedBytes(getIdentity().logId());
+    return IntStream.range(0, getIdentity().getQuorumSize())
+        .mapToObj(index -> new ReplicaSignature(index, keys.getKey(index).sign(message)))
+        .map(signature -> new Vote(statement, signature))
+        .toList();
+  }
+
+  RocksBoardStore openStore(int index) throws IOException {
+    return RocksBoardStore.open(getDirectory(index), new StoreOwner(getIdentity().logId(), index));
   }
 
   void removeDisk(int index) throws IOException {

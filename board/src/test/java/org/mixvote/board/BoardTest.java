@@ -18,17 +18,25 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.mixvote.board.environment.VoteRecord;
 import org.mixvote.board.mempool.Preverifier;
+import org.mixvote.board.message.Block;
+import org.mixvote.board.message.CertifiedBlock;
+import org.mixvote.board.message.Vote;
+import org.mixvote.board.message.VotePhase;
+import org.mixvote.board.message.VoteStatement;
 import org.mixvote.board.state.DiskProgress;
 import org.mixvote.board.state.Entry;
 import org.mixvote.board.state.Participation;
 import org.mixvote.board.state.SubmissionResult;
+import org.mixvote.board.storage.RocksBoardStore;
 import org.mixvote.board.testing.TestDisks;
 import org.mixvote.common.Directories;
 import org.mixvote.tlog.checkpoint.CertifiedCheckpoint;
 import org.mixvote.tlog.checkpoint.CheckpointVerifier;
 import org.mixvote.tlog.checkpoint.Receipt;
 import org.mixvote.tlog.entry.Tick;
+import org.mixvote.tlog.merkle.MerkleHash;
 import org.mixvote.tlog.merkle.MerkleProofs;
 import org.mixvote.transport.Futures;
 
@@ -175,6 +183,49 @@ class BoardTest {
     }
   }
 
+  /** Replicas 0 to 4 committed block 0, and only replica 1, whose disk is damaged, decided it. */
+  @Test
+  void adopterVotesAlthoughADamagedDiskHoldsItsLostVote() throws IOException {
+    try (BoardCluster cluster = new BoardCluster(directory, 7)) {
+      Entry entry = createEntry("decided", "before the loss");
+      Entry tick = Entry.of(new Tick(System.currentTimeMillis()).toEntry());
+      Block block = new Block(0, 0, MerkleHash.EMPTY_ROOT, List.of(tick, entry));
+      List<Vote> prepares = cluster.signVotes(VoteStatement.ofBlock(VotePhase.PREPARE, 0, block));
+      List<Vote> commits = cluster.signVotes(VoteStatement.ofBlock(VotePhase.COMMIT, 0, block));
+      for (int index = 3; index < 5; index++) {
+        try (RocksBoardStore store = cluster.openStore(index)) {
+          store.writeVoteRecord(
+              VoteRecord.ofHeight(0)
+                  .withVote(prepares.get(index))
+                  .withVote(commits.get(index))
+                  .withPrepared(certifyBlock(block, prepares)));
+        }
+      }
+      for (int index = 0; index < 3; index++) {
+        cluster.removeDisk(index);
+      }
+      try (RocksBoardStore store = cluster.openStore(1)) {
+        store.appendBlock(certifyBlock(block, commits));
+      }
+      Directories.copyDirectory(cluster.getDirectory(3), cluster.getDirectory(0));
+      Board.adoptCopy(cluster.getDirectory(0), cluster.getIdentity(), 0);
+
+      // The adopter needs four replies, so replica 1 is among them.
+      for (int index = 0; index < 5; index++) {
+        cluster.startReplica(index);
+      }
+      waitUntil(() -> cluster.getBoard(0).getStatus().participation() != Participation.JOINING);
+      cluster.stopReplica(0);
+      try (RocksBoardStore store = cluster.openStore(0)) {
+        assertThat(store.readDiskStatus().isIntact()).isTrue();
+      }
+      cluster.startAndAwaitVoting();
+
+      logEntry(cluster, 6, createEntry("decided later", "after the loss"));
+      assertThat(cluster.getAppliedEntries(6)).contains(entry);
+    }
+  }
+
   @Test
   void peerCountsAKeyThatRunsTwice() throws IOException {
     try (BoardCluster cluster = new BoardCluster(directory, 4);
@@ -215,6 +266,10 @@ class BoardTest {
       assertThat(Futures.await(board.submit(createEntry("key", "value"))))
           .isInstanceOf(SubmissionResult.Unavailable.class);
     }
+  }
+
+  private static CertifiedBlock certifyBlock(Block block, List<Vote> votes) {
+    return new CertifiedBlock(block, 0, votes.stream().map(Vote::signature).toList());
   }
 
   private static Receipt logEntryAndStopCluster(BoardCluster cluster) throws IOException {

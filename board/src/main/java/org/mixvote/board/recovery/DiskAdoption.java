@@ -26,7 +26,8 @@ public final class DiskAdoption {
         donorRecord.height() == height
             ? donorRecord.withRound(donorRecord.round() + 1)
             : VoteRecord.ofHeight(height));
-    store.writeDiskStatus(new DiskStatus(true, height));
+    // A lost vote can be at this height, in a certificate that only a damaged disk holds.
+    store.writeDiskStatus(new DiskStatus(true, height + 1));
     store.sync();
   }
 
