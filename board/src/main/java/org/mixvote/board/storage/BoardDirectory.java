@@ -17,6 +17,7 @@ import org.rocksdb.RocksDB;
 /** A board's directory, locked against other processes until it is closed. */
 final class BoardDirectory implements AutoCloseable {
   private static final String DAMAGED_NAME = "damaged-database";
+  private static final int MAXIMUM_DAMAGED_COUNT = 10;
 
   private final Path path;
   private final FileChannel lockChannel;
@@ -53,9 +54,15 @@ final class BoardDirectory implements AutoCloseable {
 
   /**
    * Renames the closed database, and returns its new path. An earlier damaged one stays, because it
-   * may have more blocks.
+   * may have more blocks, so their number is limited to keep a restart loop from filling the disk.
    */
   Path quarantineDatabase() throws IOException {
+    int damagedCount = listDamagedDatabases().size();
+    if (damagedCount >= MAXIMUM_DAMAGED_COUNT) {
+      throw new IOException(
+          "%s already holds %s damaged databases: replace the disk or, if another replica has the log, delete %s*"
+              .formatted(path, damagedCount, DAMAGED_NAME));
+    }
     Path damagedPath = path.resolve(DAMAGED_NAME);
     for (int number = 2; Files.exists(damagedPath); number++) {
       damagedPath = path.resolve(DAMAGED_NAME + "-" + number);

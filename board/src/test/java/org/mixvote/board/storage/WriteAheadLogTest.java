@@ -114,6 +114,21 @@ class WriteAheadLogTest {
   }
 
   @Test
+  void damageAtEveryStartFillsTheDiskOnlyUpToALimit() throws IOException {
+    Path currentFile = directory.resolve("database/CURRENT");
+    for (int startCount = 0; startCount < 10; startCount++) {
+      TestDisks.makeUnreadable(currentFile);
+      assertDiskIsStale();
+    }
+    TestDisks.makeUnreadable(currentFile);
+
+    assertThatThrownBy(this::assertDiskIsStale).hasMessageContaining("10 damaged databases");
+    assertThat(directory.toFile().list((_, name) -> name.startsWith("damaged"))).hasSize(10);
+    Directories.deleteDirectory(directory.resolve("damaged-database-2"));
+    assertDiskIsStale();
+  }
+
+  @Test
   void firstStartWithoutTheCurrentFileSucceeds() throws IOException {
     Files.delete(TestDisks.findFiles(directory, "CURRENT").getFirst());
 
