@@ -1,9 +1,7 @@
 package org.mixvote.election.participant;
 
 import java.io.IOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.attribute.UserPrincipal;
 import java.util.HexFormat;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
@@ -99,13 +97,13 @@ public final class KeyFile {
     DurableFiles.createSecretFile(file, encode(passphrase));
   }
 
-  /** Atomically replaces {@code file}, from which this key was read, to change its passphrase. */
+  /**
+   * Atomically replaces {@code file}, from which this key was read, to change its passphrase. After
+   * a failure it has the old passphrase, unless the message says otherwise.
+   */
   public void rewrite(Path file, Optional<Passphrase> passphrase) throws IOException {
-    Path realFile = file.toRealPath();
-    UserPrincipal owner = Files.getOwner(realFile);
-    DurableFiles.replaceSecretFile(realFile, encode(passphrase));
-    // An administrator's change must not lock the service's user out.
-    Files.setOwner(realFile, owner);
+    SecretFileUpdate.replaceOrRollBack(
+        file.toRealPath(), encode(passphrase), DurableFiles::replaceSecretFile);
   }
 
   public Role getRole() {
