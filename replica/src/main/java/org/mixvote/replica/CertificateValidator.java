@@ -2,11 +2,16 @@ package org.mixvote.replica;
 
 import java.io.IOException;
 import java.net.URI;
+import java.security.AlgorithmParameters;
 import java.security.GeneralSecurityException;
+import java.security.PublicKey;
 import java.security.cert.CertificateParsingException;
 import java.security.cert.PKIXBuilderParameters;
 import java.security.cert.TrustAnchor;
 import java.security.cert.X509Certificate;
+import java.security.interfaces.ECKey;
+import java.security.interfaces.RSAKey;
+import java.security.spec.PSSParameterSpec;
 import java.time.Clock;
 import java.time.Instant;
 import java.util.Collection;
@@ -14,12 +19,15 @@ import java.util.Date;
 import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.function.Supplier;
+import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import javax.net.ssl.CertPathTrustManagerParameters;
 import javax.net.ssl.TrustManagerFactory;
 import javax.net.ssl.X509TrustManager;
+import javax.security.auth.x500.X500Principal;
 
 /** Judges a certificate chain as a client of {@code publicUrl} does. */
 public record CertificateValidator(
@@ -29,11 +37,18 @@ public record CertificateValidator(
 
   private static final int IP_ADDRESS = 7;
 
+  /** OpenSSL's default security level, 2, demands 112 bits of security. The JDK accepts less. */
+  private static final int MINIMUM_RSA_BIT_COUNT = 2048;
+
+  private static final int MINIMUM_EC_BIT_COUNT = 224;
+  private static final Pattern WEAK_DIGEST = Pattern.compile("MD[245]|SHA-?1");
+
   /** A reason for which a client refuses a chain. */
   public enum Defect {
     VALIDITY,
     HOST_NAME,
-    ISSUER
+    ISSUER,
+    STRENGTH
   }
 
   /** Returns a description of each defect of {@code chain}, whose first element is the server's. */
@@ -58,6 +73,7 @@ public record CertificateValidator(
           Defect.ISSUER,
           "its chain lacks an intermediate or a trusted issuer: " + exception.getMessage());
     }
+    findWeakness(chain).ifPresent(weakness -> defects.put(Defect.STRENGTH, weakness));
     return defects;
   }
 
@@ -72,6 +88,58 @@ public record CertificateValidator(
     if (!defects.isEmpty()) {
       throw new IOException(
           "clients would refuse the new certificate: " + String.join("; ", defects.values()));
+    }
+  }
+
+  /** Clients check no signature on a root, and ignore the certificates after a trusted key. */
+  private Optional<String> findWeakness(List<X509Certificate> chain) {
+    Set<PublicKey> trustedKeys =
+        trustedIssuers.get().stream()
+            .map(X509Certificate::getPublicKey)
+            .collect(Collectors.toSet());
+    for (X509Certificate certificate : chain) {
+      X500Principal subject = certificate.getSubjectX500Principal();
+      if (isWeakKey(certificate.getPublicKey())) {
+        return Optional.of(
+            "the key of %s is too short, expected %s bits for RSA or %s for EC"
+                .formatted(subject, MINIMUM_RSA_BIT_COUNT, MINIMUM_EC_BIT_COUNT));
+      }
+      if (trustedKeys.contains(certificate.getPublicKey())
+          || subject.equals(certificate.getIssuerX500Principal())) {
+        break;
+      }
+      if (WEAK_DIGEST.matcher(describeDigest(certificate)).lookingAt()) {
+        return Optional.of(
+            "%s is signed with %s, expected SHA-2 or SHA-3"
+                .formatted(subject, describeDigest(certificate)));
+      }
+    }
+    return Optional.empty();
+  }
+
+  private static boolean isWeakKey(PublicKey key) {
+    return switch (key) {
+      case RSAKey rsa -> rsa.getModulus().bitLength() < MINIMUM_RSA_BIT_COUNT;
+      case ECKey ec -> ec.getParams().getOrder().bitLength() < MINIMUM_EC_BIT_COUNT;
+      default -> false;
+    };
+  }
+
+  /**
+   * Returns a name that starts with the signature's digest, which is a parameter for RSASSA-PSS.
+   */
+  private static String describeDigest(X509Certificate certificate) {
+    String algorithm = certificate.getSigAlgName();
+    if (!algorithm.equals("RSASSA-PSS") || certificate.getSigAlgParams() == null) {
+      return algorithm;
+    }
+    try {
+      AlgorithmParameters parameters = AlgorithmParameters.getInstance(algorithm);
+      parameters.init(certificate.getSigAlgParams());
+      return parameters.getParameterSpec(PSSParameterSpec.class).getDigestAlgorithm();
+    } catch (GeneralSecurityException | IOException _) {
+      // Such a signature does not verify, which is a defect of the issuer.
+      return algorithm;
     }
   }
 

@@ -10,6 +10,8 @@ import java.time.Clock;
 import java.time.Instant;
 import java.time.ZoneOffset;
 import java.util.List;
+import java.util.Set;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -52,6 +54,34 @@ class CertificateValidatorTest {
         .hasMessageContaining("would refuse");
     validator.requireNoNewDefect(defective, createChain(name, year, length));
     validator.requireNoNewDefect(defective, working);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"RSA, 1024, SHA256, true", "EC, 256, SHA1, true", "RSA, 2048, SHA256, false"})
+  void shortKeyOrWeakDigestIsADefect(
+      String keyAlgorithm, int keyBitCount, String digest, boolean isWeak) throws Exception {
+    Issued server =
+        issueCertificate(HOST, 2030, 2031, intermediate, keyAlgorithm, keyBitCount, digest);
+
+    assertThat(
+            validator
+                .findDefects(List.of(server.certificate(), intermediate.certificate()))
+                .keySet())
+        .isEqualTo(isWeak ? Set.of(Defect.STRENGTH) : Set.of());
+  }
+
+  @Test
+  void weakDigestIsADefectOfAnIntermediateButNotOfARoot() throws Exception {
+    Issued oldRoot = issueCertificate("authority-old", 2000, 2100, null, "EC", 256, "SHA1");
+    Issued weak = issueCertificate("authority-weak", 2000, 2100, root, "EC", 256, "SHA1");
+
+    assertThat(findDefectsBelow(oldRoot)).containsExactly(Defect.ISSUER);
+    assertThat(findDefectsBelow(weak)).containsExactly(Defect.STRENGTH);
+  }
+
+  private Set<Defect> findDefectsBelow(Issued issuer) throws Exception {
+    Issued server = issueCertificate(HOST, 2030, 2031, issuer);
+    return validator.findDefects(List.of(server.certificate(), issuer.certificate())).keySet();
   }
 
   private List<X509Certificate> createChain(String name, int year, int length) throws Exception {

@@ -43,8 +43,21 @@ final class TestCertificates {
   /** A name that starts with "authority" may issue others. Without an issuer it is self-signed. */
   static Issued issueCertificate(String name, int startYear, int endYear, Issued issuer)
       throws Exception {
-    KeyPairGenerator keyGenerator = KeyPairGenerator.getInstance("EC");
-    keyGenerator.initialize(256);
+    return issueCertificate(name, startYear, endYear, issuer, "EC", 256, "SHA256");
+  }
+
+  /** The issuer's key must be EC, and {@code digest} is SHA256 or SHA1. */
+  static Issued issueCertificate(
+      String name,
+      int startYear,
+      int endYear,
+      Issued issuer,
+      String keyAlgorithm,
+      int keyBitCount,
+      String digest)
+      throws Exception {
+    KeyPairGenerator keyGenerator = KeyPairGenerator.getInstance(keyAlgorithm);
+    keyGenerator.initialize(keyBitCount);
     KeyPair keys = keyGenerator.generateKeyPair();
     ExtensionsGenerator extensions = new ExtensionsGenerator();
     extensions.addExtension(
@@ -55,7 +68,11 @@ final class TestCertificates {
         new GeneralNames(
             new GeneralName(
                 name.startsWith("127.") ? GeneralName.iPAddress : GeneralName.dNSName, name)));
-    AlgorithmIdentifier algorithm = new AlgorithmIdentifier(X9ObjectIdentifiers.ecdsa_with_SHA256);
+    AlgorithmIdentifier algorithm =
+        new AlgorithmIdentifier(
+            digest.equals("SHA1")
+                ? X9ObjectIdentifiers.ecdsa_with_SHA1
+                : X9ObjectIdentifiers.ecdsa_with_SHA256);
     X500Name subject = new X500Name("CN=" + name);
     V3TBSCertificateGenerator generator = new V3TBSCertificateGenerator();
     generator.setSerialNumber(new ASN1Integer(1));
@@ -71,7 +88,7 @@ final class TestCertificates {
         SubjectPublicKeyInfo.getInstance(keys.getPublic().getEncoded()));
     generator.setExtensions(extensions.generate());
     TBSCertificate fields = generator.generateTBSCertificate();
-    Signature signature = Signature.getInstance("SHA256withECDSA");
+    Signature signature = Signature.getInstance(digest + "withECDSA");
     signature.initSign(issuer == null ? keys.getPrivate() : issuer.key());
     signature.update(fields.getEncoded());
     byte[] encoding =
