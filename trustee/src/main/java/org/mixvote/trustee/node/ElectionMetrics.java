@@ -10,6 +10,7 @@ import org.mixvote.election.state.Phase;
 import org.mixvote.election.state.Waiting;
 import org.mixvote.election.state.cascade.Cascade;
 import org.mixvote.election.state.cascade.CascadeStatus;
+import org.mixvote.election.state.cascade.Lease;
 import org.mixvote.election.state.cascade.LeaseRecord;
 import org.mixvote.election.state.count.Count;
 
@@ -43,7 +44,7 @@ final class ElectionMetrics {
         waiting.trustees().contains(self));
     metrics.addFlag(
         "on_schedule",
-        "Whether this trustee is within its lease, or keeps up with its committee's decryption.",
+        "Whether this trustee is within the time for its shuffle or verdict, or keeps up with its committee's decryption.",
         isOnSchedule(snapshot, self));
     metrics.addGauge(
         "awaited_trustees", "Trustees that the election waits for.", waiting.trustees().size());
@@ -61,9 +62,7 @@ final class ElectionMetrics {
     if (snapshot.getPhase() != Phase.DECRYPTION) {
       return snapshot
           .cascade()
-          .flatMap(Cascade::getLease)
-          .filter(lease -> lease.holder().equals(self))
-          .filter(lease -> snapshot.clock().uptimeMs() <= lease.expiryUptimeMs())
+          .filter(cascade -> isWithinStep(snapshot, cascade, self))
           .isPresent();
     }
     List<TrusteeId> members = snapshot.manifest().getCommittee(self.role()).getMembers();
@@ -73,6 +72,18 @@ final class ElectionMetrics {
             .filter(member -> countDecryptionEntries(snapshot.count(), member) > ownEntryCount)
             .count();
     return 2 * fasterMemberCount <= members.size();
+  }
+
+  /** A lease is sized for a shuffle and its verification, so its duration also bounds a verdict. */
+  private static boolean isWithinStep(ElectionSnapshot snapshot, Cascade cascade, TrusteeId self) {
+    Optional<Lease> lease = cascade.getLease();
+    if (lease.isPresent()) {
+      return lease.get().holder().equals(self)
+          && snapshot.clock().uptimeMs() <= lease.get().expiryUptimeMs();
+    }
+    return cascade.getPendingShuffle().filter(review -> review.awaitsVerdict(self)).isPresent()
+        && snapshot.clock().timeMs() - cascade.getStepStartTimeMs()
+            <= snapshot.manifest().computeLeaseDurationMs(cascade.getInput().getBallotCount());
   }
 
   private static long countDecryptionEntries(Count count, TrusteeId trustee) {

@@ -41,6 +41,22 @@ class ElectionMetricsTest {
     assertThat(listLateTrustees()).containsExactly(mixers.get(2));
   }
 
+  @Test
+  void awaitedVerdictIsLateOnlyAfterTheDurationOfALease() {
+    driver.openPolls();
+    driver.castBallot(0, 1);
+    mixers.forEach(mixer -> driver.decideCommitment(mixer, true));
+    driver.closePolls();
+    driver.postReady(mixers.getFirst());
+    long leaseDurationMs = driver.getLease().durationMs();
+    driver.postShuffle();
+
+    assertThat(driver.getSnapshot().getWaiting().trustees()).hasSize(4);
+    assertThat(listLateTrustees()).isEmpty();
+    driver.advanceUptime(leaseDurationMs + 1);
+    assertThat(listLateTrustees()).hasSize(4);
+  }
+
   private List<TrusteeId> listLateTrustees() {
     return driver.getSnapshot().getWaiting().trustees().stream()
         .filter(trustee -> !ElectionMetrics.isOnSchedule(driver.getSnapshot(), trustee))
