@@ -22,5 +22,4 @@ A peer's alarm takes effect with the next probe, within about 4 s.
 
 **Tests.** `ForkAlarmTest`.
 
-**Open, found by a tester (model).** `trustee/reported-fork` is not in `TrusteeDirectory.DURABLE_NAMES`, so a backup omits it, and neither `/readyz`, the status nor
-`preflight` reads it. `status --require-ready` passed once while five of seven replicas refused ballots.
+The stored state was at first [invisible, and missing from backups](invisible-reported-fork.md).

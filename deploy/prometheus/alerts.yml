@@ -33,13 +33,13 @@ groups:
         expr: mixvote_alarm == 1
         labels: {severity: critical}
         annotations:
-          summary: An alarm has stopped the trustee.
+          summary: There is an alarm on this node.
           runbook: docs/runbook.md#a-trustee-raises-an-alarm
       - alert: MixvotePeerAlarm
         expr: mixvote_trustee_alarm == 1
         labels: {severity: critical}
         annotations:
-          summary: An alarm has stopped {{ $labels.trustee }}.
+          summary: There is an alarm on {{ $labels.trustee }}.
           runbook: docs/runbook.md#a-trustee-raises-an-alarm
       - alert: MixvoteKeyRunsTwice
         expr: mixvote_peer_duplicate_key == 1 or mixvote_trustee_duplicate_key == 1

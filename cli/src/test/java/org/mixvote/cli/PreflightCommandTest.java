@@ -12,6 +12,9 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.mixvote.board.storage.RocksBoardStore;
+import org.mixvote.board.storage.StoreOwner;
+import org.mixvote.common.Directories;
 import org.mixvote.election.manifest.Manifest;
 import org.mixvote.election.participant.AddressBook;
 import org.mixvote.election.participant.TrusteeId;
@@ -19,6 +22,7 @@ import org.mixvote.election.testing.TestElection;
 import org.mixvote.rehearsal.cluster.LoopbackPorts;
 import org.mixvote.trustee.mixer.Mixer;
 import org.mixvote.trustee.mixer.MixerConfiguration;
+import org.mixvote.trustee.storage.TrusteeDirectory;
 
 /** Preflight fails in the states in which a node cannot run. */
 class PreflightCommandTest {
@@ -59,6 +63,26 @@ class PreflightCommandTest {
             InetAddress.ofLiteral("127.0.0.1"))) {
       runPreflight().assertFailure(1, "FAIL  alarm", "log.fork", "FAIL  files", "FAIL  ports");
     }
+  }
+
+  @Test
+  void failsOnAForkThatPeersReported() throws IOException {
+    Files.createFile(Files.createDirectory(data.resolve("trustee")).resolve("reported-fork"));
+
+    runPreflight().assertFailure(1, "FAIL  alarm", "log.reported_fork");
+  }
+
+  @Test
+  void failsOnAnotherNodesBoardOrRecords() throws IOException {
+    Manifest manifest = ELECTION.getManifest();
+    TrusteeDirectory.open(data.resolve("trustee"), manifest.getElectionId(), MIXER).close();
+    runPreflight().assertFailure(1, "FAIL  owner", "belongs to mixer 0");
+
+    Directories.deleteDirectory(data.resolve("trustee"));
+    Directories.deleteDirectory(data.resolve("board"));
+    StoreOwner otherReplica = new StoreOwner(manifest.getLogIdentity().logId(), 1);
+    RocksBoardStore.open(data.resolve("board"), otherReplica).close();
+    runPreflight().assertFailure(1, "FAIL  owner", "belongs to replica 1", "--adopt-copy");
   }
 
   @Test

@@ -1,7 +1,6 @@
 package org.mixvote.replica;
 
 import java.io.IOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Collection;
 import java.util.HashSet;
@@ -32,9 +31,8 @@ final class ForkAlarm {
 
   ForkAlarm(TrusteeId self, Path trusteeDirectory) {
     this.self = self;
-    markerFile = trusteeDirectory.resolve("reported-fork");
-    boolean hasEvidence = TrusteeDirectory.findForkAlarm(trusteeDirectory).isPresent();
-    isRaised = hasEvidence || Files.exists(markerFile);
+    markerFile = TrusteeDirectory.getReportedForkFile(trusteeDirectory);
+    isRaised = TrusteeDirectory.findStoredAlarm(trusteeDirectory).isPresent();
   }
 
   boolean isRaised() {

@@ -234,7 +234,7 @@ public final class Replica implements AutoCloseable {
     monitor.startMonitoring(
         duties.getTrustee(),
         directory,
-        new ReplicaAdmin(board, finalLog, data, status, listener, configuration));
+        new ReplicaAdmin(board, finalLog, forkAlarm, data, status, listener, configuration));
     LOGGER.info(
         "replica {} of election {} serves {}",
         configuration.getReplicaIndex(),

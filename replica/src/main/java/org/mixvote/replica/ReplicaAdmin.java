@@ -21,6 +21,7 @@ import org.mixvote.transport.http.RouteHandler;
 import org.mixvote.transport.http.Router;
 import org.mixvote.trustee.node.AdminExtension;
 import org.mixvote.trustee.node.MetricSet;
+import org.mixvote.trustee.storage.TrusteeDirectory;
 
 /**
  * A replica's additions to the admin listener: readiness, status, metrics and snapshots for
@@ -33,6 +34,7 @@ public final class ReplicaAdmin implements AdminExtension {
 
   private final Board board;
   private final FinalLog finalLog;
+  private final ForkAlarm forkAlarm;
   private final DataService data;
   private final Supplier<ElectionStatus> statusSource;
   private final PublicListener publicListener;
@@ -41,12 +43,14 @@ public final class ReplicaAdmin implements AdminExtension {
   ReplicaAdmin(
       Board board,
       FinalLog finalLog,
+      ForkAlarm forkAlarm,
       DataService data,
       Supplier<ElectionStatus> statusSource,
       PublicListener publicListener,
       ReplicaConfiguration configuration) {
     this.board = board;
     this.finalLog = finalLog;
+    this.forkAlarm = forkAlarm;
     this.data = data;
     this.statusSource = statusSource;
     this.publicListener = publicListener;
@@ -59,6 +63,13 @@ public final class ReplicaAdmin implements AdminExtension {
    */
   public static Path getSnapshotDirectory(Path dataDirectory) {
     return dataDirectory.resolve("backup-snapshot");
+  }
+
+  @Override
+  public Optional<Throwable> findAlarm() {
+    return forkAlarm.isRaised()
+        ? Optional.of(TrusteeDirectory.createReportedForkAlarm())
+        : Optional.empty();
   }
 
   @Override

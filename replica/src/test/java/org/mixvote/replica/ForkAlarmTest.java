@@ -23,6 +23,8 @@ import org.mixvote.board.state.DueEntries;
 import org.mixvote.board.state.Entry;
 import org.mixvote.board.state.Rejection;
 import org.mixvote.client.status.Health;
+import org.mixvote.client.status.Readiness;
+import org.mixvote.client.status.StatusClient;
 import org.mixvote.client.voting.BallotReceipt;
 import org.mixvote.client.voting.VoterClient;
 import org.mixvote.election.entry.BallotEntry;
@@ -62,6 +64,8 @@ class ForkAlarmTest {
         Futures.sleep(Duration.ofMillis(100));
       }
       assertThat(postBallot(endpoint, newEntry)).isEqualTo("503 fork_alarm");
+      assertThat(Readiness.listProblems(StatusClient.fetchStatus(endpoint, TIMEOUT).join()))
+          .contains("replica 0 reports an alarm");
 
       mixer.close();
       replica.close();
@@ -120,6 +124,34 @@ class ForkAlarmTest {
     alarm.recordObservations(observations);
 
     assertThat(alarm.isRaised()).isEqualTo(isExpected);
+  }
+
+  @Test
+  void reportOfAPeerThatHasBecomeUnreachableStillCounts() {
+    ForkAlarm alarm = new ForkAlarm(TrusteeId.ofReplica(0), directory);
+
+    alarm.recordObservations(observeOnlyReporter(TrusteeId.ofMixer(0)));
+    assertThat(alarm.isRaised()).isFalse();
+    alarm.recordObservations(observeOnlyReporter(TrusteeId.ofMixer(1)));
+    assertThat(alarm.isRaised()).isTrue();
+  }
+
+  /** Of 4 mixers and 1 replica, only {@code reporter} answers, with a fork alarm. */
+  private static Map<TrusteeId, Observation> observeOnlyReporter(TrusteeId reporter) {
+    Map<TrusteeId, Observation> observations = new HashMap<>();
+    for (Committee committee : List.of(Committee.ofMixers(4), Committee.ofReplicas(1))) {
+      for (TrusteeId trustee : committee.getMembers()) {
+        Optional<NodeReport> report =
+            Optional.of(new NodeReport("1", false, false, "log.fork", 0, false))
+                .filter(_ -> trustee.equals(reporter));
+        Health.State state = report.isPresent() ? Health.State.NOT_READY : Health.State.UNREACHABLE;
+        observations.put(
+            trustee,
+            new Observation(
+                new PeerProbe.Result(state, report, OptionalLong.empty(), Optional.empty()), 0));
+      }
+    }
+    return observations;
   }
 
   private static Optional<Rejection> findRejection(

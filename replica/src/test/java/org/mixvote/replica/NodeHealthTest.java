@@ -2,7 +2,9 @@ package org.mixvote.replica;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.io.File;
 import java.net.URI;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
@@ -81,6 +83,54 @@ class NodeHealthTest {
           .containsExactly("log.fork", "log.fork");
       assertThat(alarmed.health().nodes()).map(NodeHealth::state).containsOnly(State.NOT_READY);
       assertThat(mixer.getTermination()).isNotDone();
+    }
+  }
+
+  @Test
+  void replicaThatRefusesBallotsAfterAReportedForkShowsAnAlarm() throws Exception {
+    try (LocalElection local = new LocalElection(directory, 1)) {
+      local.moveReplica(0);
+      TrusteeId self = TrusteeId.ofReplica(0);
+      Files.createFile(
+          Files.createDirectories(directory.resolve("replica-0/trustee")).resolve("reported-fork"));
+      local.startReplica(0);
+
+      ElectionStatus status =
+          waitForStatus(local, current -> current.replica().availability().equals("ready"));
+
+      assertThat(getNode(status, self).alarm()).isEqualTo("log.reported_fork");
+      assertThat(Readiness.listProblems(status)).contains("replica 0 reports an alarm");
+      URI adminUrl =
+          URI.create("http://" + local.getAddresses().findAdminAddress(self).orElseThrow());
+      try (HttpEndpoint admin = HttpEndpoint.open(local.getVertx(), adminUrl)) {
+        assertThat(List.of("/healthz", "/readyz"))
+            .map(path -> LocalElection.getError(admin.get(path, 9999, LocalElection.TIMEOUT)))
+            .containsExactly("503 alarm", "503 not_ready");
+        assertThat(admin.get("/metrics", 1 << 20, LocalElection.TIMEOUT).join().getBody())
+            .asString(StandardCharsets.UTF_8)
+            .contains("mixvote_alarm 1");
+      }
+    }
+  }
+
+  @Test
+  void mixerDoesNotCountWhileItCannotWriteToItsDisk() throws Exception {
+    try (LocalElection local = new LocalElection(directory, 1)) {
+      local.startReplica(0);
+      local.startMixer();
+      waitForStatus(local, status -> getNode(status, MIXER).state() == State.READY);
+
+      // Unlike a lack of permission, a directory at the record's path also fails root's writes.
+      File checkpoint = directory.resolve("mixer/checkpoint").toFile();
+      while (!checkpoint.mkdir()) {
+        Files.delete(checkpoint.toPath());
+      }
+      ElectionStatus failing =
+          waitForStatus(local, status -> getNode(status, MIXER).state() == State.NOT_READY);
+
+      assertThat(Readiness.listProblems(failing)).contains("too few mixers for shuffle");
+      Files.delete(checkpoint.toPath());
+      waitForStatus(local, status -> getNode(status, MIXER).state() == State.READY);
     }
   }
 

@@ -115,6 +115,11 @@ public final class Trustee implements AutoCloseable {
     return views.findNewestView().map(BoardView::snapshot);
   }
 
+  /** The periodic write of the checkpoint keeps this current. */
+  public Optional<IOException> findWriteFailure() {
+    return directory.findWriteFailure();
+  }
+
   public long getDutyFailureCount() {
     return runner.getFailureCount();
   }

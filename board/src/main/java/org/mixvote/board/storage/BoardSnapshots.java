@@ -1,9 +1,13 @@
 package org.mixvote.board.storage;
 
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
+import java.util.function.Consumer;
+import org.mixvote.board.environment.DamagedStoreException;
+import org.mixvote.board.state.Entry;
 import org.mixvote.common.Directories;
 
 /**
@@ -42,6 +46,36 @@ public final class BoardSnapshots {
       BoardDirectory.lockDirectory(directory).close();
     } finally {
       Directories.deleteDirectory(directory);
+    }
+  }
+
+  /** Passes every entry of the snapshot's log to {@code consumer}, in order. */
+  public static void readEntries(Path snapshotDirectory, Consumer<Entry> consumer)
+      throws IOException {
+    try (BoardDirectory directory = lockExistingDirectory(snapshotDirectory);
+        Database database = Database.open(directory.getDatabasePath())) {
+      new StoredLog(database)
+          .readAllBlocks(decided -> decided.block().getEntries().forEach(consumer));
+    }
+  }
+
+  /**
+   * Throws if a start would refuse {@code boardDirectory} for its owner or its format. The board
+   * may be running.
+   */
+  public static void verifyOwner(Path boardDirectory, StoreOwner owner) throws IOException {
+    if (!hasDatabase(boardDirectory)) {
+      return;
+    }
+    checkNativeLibrary(boardDirectory);
+    try (Database database =
+        Database.openForSalvage(BoardDirectory.getDatabasePath(boardDirectory))) {
+      RocksBoardStore.verifyOwner(database, boardDirectory.toString(), owner);
+    } catch (DamagedStoreException _) {
+      // A start repairs damage. A running board's compaction can also delete a file during the
+      // read.
+    } catch (UncheckedIOException exception) {
+      throw exception.getCause();
     }
   }
 

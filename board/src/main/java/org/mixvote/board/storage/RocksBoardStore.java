@@ -205,7 +205,7 @@ public final class RocksBoardStore implements BoardStore, AutoCloseable {
     try {
       if (isAdopting) {
         transferOwnership(database);
-      } else if (!verifyOwner(database)) {
+      } else if (!verifyOwner(database, directory.toString(), owner)) {
         writeOwner(database);
       }
       database.verifyChecksums();
@@ -217,7 +217,8 @@ public final class RocksBoardStore implements BoardStore, AutoCloseable {
   }
 
   /** Returns false if {@code database} has no owner, and throws if it has another. */
-  private boolean verifyOwner(Database database) throws IOException {
+  static boolean verifyOwner(Database database, String directory, StoreOwner owner)
+      throws IOException {
     Optional<StoreOwner> stored = readOwnerOf(database);
     if (stored.isPresent() && !stored.get().equals(owner)) {
       throw new IOException(

@@ -4,6 +4,7 @@ import static org.mixvote.cli.observer.StatusReport.formatPastTime;
 import static org.mixvote.cli.observer.StatusReport.formatRow;
 
 import java.time.Instant;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.Function;
@@ -53,8 +54,21 @@ record HealthReport(Manifest manifest, ElectionStatus status, Instant now) {
         + formatNodes("Missed ceremony", NodeHealth::missedCeremony, _ -> "");
   }
 
+  /** Also checks the document's age, because a cache may answer for a stalled replica. */
+  List<String> listProblems() {
+    List<String> problems = new ArrayList<>(Readiness.listProblems(status));
+    long tickAgeMs = now.toEpochMilli() - status.boardTimeMs();
+    if (status.result() == null
+        && status.replica().availability().equals("ready")
+        && tickAgeMs > Readiness.computeMaximumTickAgeMs(manifest.getTimeouts())) {
+      problems.add(
+          "the newest tick is %s s old by this machine's clock".formatted(tickAgeMs / 1000));
+    }
+    return problems;
+  }
+
   String formatMargins() {
-    List<String> problems = Readiness.listProblems(status);
+    List<String> problems = listProblems();
     return formatRow(
             "Margins",
             status.health().margins().stream()

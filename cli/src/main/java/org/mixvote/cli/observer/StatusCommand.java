@@ -5,6 +5,7 @@ import java.io.IOException;
 import java.net.URI;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -14,7 +15,6 @@ import org.mixvote.cli.CommandClock;
 import org.mixvote.cli.ExitStatus;
 import org.mixvote.cli.OutputOptions;
 import org.mixvote.client.status.ElectionStatus;
-import org.mixvote.client.status.Readiness;
 import org.mixvote.client.status.StatusClient;
 import org.mixvote.client.voting.ManifestFetcher;
 import org.mixvote.common.Hash;
@@ -72,9 +72,10 @@ public final class StatusCommand implements Callable<Integer> {
       }
       ElectionStatus status =
           Futures.await(StatusClient.fetchAnyStatus(vertx, urls, electionId, timeout));
-      output.printResult(
-          status, new StatusReport(manifest, status).toText(time.getClock().instant()));
-      return ExitStatus.of(!isReadinessRequired || Readiness.listProblems(status).isEmpty());
+      Instant now = time.getClock().instant();
+      output.printResult(status, new StatusReport(manifest, status).toText(now));
+      return ExitStatus.of(
+          !isReadinessRequired || new HealthReport(manifest, status, now).listProblems().isEmpty());
     } finally {
       vertx.close();
     }

@@ -85,6 +85,12 @@ class StatusReportTest {
             "Ready: " + expectedReadiness);
   }
 
+  @Test
+  void outdatedDocumentOfAReadyReplicaIsNotReady() {
+    assertThat(formatStatus(buildStatus(40, "").replace("90000", "10000")))
+        .contains("Ready: no: the newest tick is 90 s old");
+  }
+
   private static String buildStatus(int availableCount, String nodes) {
     return STATUS.replace("NODES", nodes).replace("COUNT", String.valueOf(availableCount));
   }

@@ -4,6 +4,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import org.mixvote.client.status.Health.NodeHealth;
+import org.mixvote.election.manifest.Timeouts;
 import org.mixvote.election.participant.TrusteeId;
 
 /**
@@ -11,7 +12,14 @@ import org.mixvote.election.participant.TrusteeId;
  * the outcome, whether voters can check their receipts.
  */
 public final class Readiness {
+  private static final long MAXIMUM_LAG_MS = 30_000;
+
   private Readiness() {}
+
+  /** Returns the age of the newest tick above which a view of the board is outdated. */
+  public static long computeMaximumTickAgeMs(Timeouts timeouts) {
+    return MAXIMUM_LAG_MS + timeouts.clockSkewMs() + timeouts.tickIntervalMs();
+  }
 
   /** Returns the reasons why it would not, or an empty list. */
   public static List<String> listProblems(ElectionStatus status) {

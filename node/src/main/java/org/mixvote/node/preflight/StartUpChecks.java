@@ -7,6 +7,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import org.mixvote.board.storage.BoardSnapshots;
+import org.mixvote.board.storage.StoreOwner;
 import org.mixvote.common.MalformedDataException;
 import org.mixvote.common.VerificationException;
 import org.mixvote.election.manifest.Manifest;
@@ -46,9 +47,21 @@ final class StartUpChecks {
               "the database's library loads from the data directory",
               "mount the data directory writable and without noexec"));
     }
-    Optional<VerificationException> alarm =
-        TrusteeDirectory.findForkAlarm(
-            self.isMixer() ? directory : Replica.getTrusteeDirectory(directory));
+    Path trusteeDirectory = self.isMixer() ? directory : Replica.getTrusteeDirectory(directory);
+    findings.add(
+        checkStep(
+            "owner",
+            () -> {
+              TrusteeDirectory.verifyOwner(trusteeDirectory, manifest.getElectionId(), self);
+              if (!self.isMixer()) {
+                BoardSnapshots.verifyOwner(
+                    Replica.getBoardDirectory(directory),
+                    new StoreOwner(manifest.getLogIdentity().logId(), self.index()));
+              }
+            },
+            "the data directory holds no other node's board or records",
+            "use this node's own data directory; a donor's board needs 'replica recover --adopt-copy'"));
+    Optional<VerificationException> alarm = TrusteeDirectory.findStoredAlarm(trusteeDirectory);
     findings.add(
         new Finding(
             "alarm",

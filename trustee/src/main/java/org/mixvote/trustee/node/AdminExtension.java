@@ -7,6 +7,11 @@ import org.mixvote.transport.http.Router;
 public interface AdminExtension {
   AdminExtension NONE = new AdminExtension() {};
 
+  /** Returns an alarm of the node that leaves its trustee running. */
+  default Optional<Throwable> findAlarm() {
+    return Optional.empty();
+  }
+
   /** Returns why the node is not ready, or nothing if it is. */
   default Optional<String> findReadinessProblem() {
     return Optional.empty();

@@ -36,7 +36,8 @@ record NodeMetrics(
         status.role().toString(),
         "index",
         String.valueOf(status.index()));
-    metrics.addFlag("alarm", "Whether an alarm has stopped the trustee.", status.alarm() != null);
+    metrics.addFlag(
+        "alarm", "Whether the node has an alarm.", monitor.findHealthProblem().isPresent());
     metrics.addFlag(
         "addresses_stale",
         "Whether the addresses file's current content was refused.",

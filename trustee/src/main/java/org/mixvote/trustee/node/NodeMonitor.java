@@ -13,12 +13,12 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.stream.Collectors;
+import org.mixvote.client.status.Readiness;
 import org.mixvote.common.DuplicateKeyDetector;
 import org.mixvote.common.Hash;
 import org.mixvote.common.VerificationException;
 import org.mixvote.election.json.Json;
 import org.mixvote.election.manifest.Manifest;
-import org.mixvote.election.manifest.Timeouts;
 import org.mixvote.election.participant.Address;
 import org.mixvote.election.participant.AddressSource;
 import org.mixvote.election.participant.KeyFile;
@@ -39,9 +39,6 @@ import org.slf4j.LoggerFactory;
  */
 public final class NodeMonitor implements AutoCloseable {
   private static final Logger LOGGER = LoggerFactory.getLogger(NodeMonitor.class);
-
-  /** Added to the manifest's clock skew and tick interval. */
-  private static final long MAXIMUM_LAG_MS = 30_000;
 
   /** A node's probe and its operator's preflight. */
   private static final int REQUEST_COUNT_PER_TRUSTEE = 2;
@@ -145,7 +142,10 @@ public final class NodeMonitor implements AutoCloseable {
   private Optional<String> findServiceProblem() {
     return extension.isServingFinalLog()
         ? findHealthProblem()
-        : findHealthProblem().or(extension::findReadinessProblem).or(this::findLag);
+        : findHealthProblem()
+            .or(extension::findReadinessProblem)
+            .or(this::findLag)
+            .or(this::findDiskProblem);
   }
 
   private Response answerProbe(Request request) {
@@ -195,7 +195,14 @@ public final class NodeMonitor implements AutoCloseable {
     return trustee
         .map(Trustee::getTermination)
         .filter(CompletableFuture::isCompletedExceptionally)
-        .map(CompletableFuture::exceptionNow);
+        .map(CompletableFuture::exceptionNow)
+        .or(extension::findAlarm);
+  }
+
+  private Optional<String> findDiskProblem() {
+    return trustee
+        .flatMap(Trustee::findWriteFailure)
+        .map(failure -> "the node cannot write to its data directory: " + failure.getMessage());
   }
 
   private Optional<String> findLag() {
@@ -203,9 +210,8 @@ public final class NodeMonitor implements AutoCloseable {
     if (snapshot.isEmpty()) {
       return Optional.of("the node has no certified checkpoint yet");
     }
-    Timeouts timeouts = manifest.getTimeouts();
     long lagMs = clock.millis() - snapshot.get().clock().timeMs();
-    return lagMs > MAXIMUM_LAG_MS + timeouts.clockSkewMs() + timeouts.tickIntervalMs()
+    return lagMs > Readiness.computeMaximumTickAgeMs(manifest.getTimeouts())
         ? Optional.of("the node's newest tick is " + lagMs / 1000 + " s old")
         : Optional.empty();
   }

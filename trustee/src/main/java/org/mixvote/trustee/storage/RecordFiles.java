@@ -27,6 +27,7 @@ final class RecordFiles {
   private final Path directory;
   private final Hash electionId;
   private final TrusteeId trustee;
+  private volatile Optional<IOException> writeFailure = Optional.empty();
 
   RecordFiles(Path directory, Hash electionId, TrusteeId trustee) {
     this.directory = directory;
@@ -39,7 +40,17 @@ final class RecordFiles {
     ByteWriter writer = new ByteWriter().writeUint8(FORMAT_VERSION).writeHash(electionId);
     trustee.encode(writer);
     encoder.accept(writer);
-    DurableFiles.writeFile(directory.resolve(name), writer.writeHash(writer.toHash()).toBytes());
+    try {
+      DurableFiles.writeFile(directory.resolve(name), writer.writeHash(writer.toHash()).toBytes());
+      writeFailure = Optional.empty();
+    } catch (IOException failure) {
+      writeFailure = Optional.of(failure);
+      throw failure;
+    }
+  }
+
+  Optional<IOException> findWriteFailure() {
+    return writeFailure;
   }
 
   /** Reads the file {@code name}. A damaged file counts as absent, as on an empty disk. */

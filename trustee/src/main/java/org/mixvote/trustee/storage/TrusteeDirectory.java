@@ -31,10 +31,16 @@ public final class TrusteeDirectory implements Closeable {
   private static final String DECRYPTED_LIST_FILE = "decrypted-list";
   private static final String CHECKPOINT_FILE = "checkpoint";
   private static final String FORK_EVIDENCE_DIRECTORY = "fork-evidence";
+  private static final String REPORTED_FORK_FILE = "reported-fork";
 
   /** The names that a backup keeps: everything but the lock and the cache. */
   public static final List<String> DURABLE_NAMES =
-      List.of(BINDINGS_FILE, DECRYPTED_LIST_FILE, CHECKPOINT_FILE, FORK_EVIDENCE_DIRECTORY);
+      List.of(
+          BINDINGS_FILE,
+          DECRYPTED_LIST_FILE,
+          CHECKPOINT_FILE,
+          FORK_EVIDENCE_DIRECTORY,
+          REPORTED_FORK_FILE);
 
   private final Path directory;
   private final FileChannel lockChannel;
@@ -60,7 +66,7 @@ public final class TrusteeDirectory implements Closeable {
             directory, lockChannel, new RecordFiles(directory, electionId, trustee));
     try {
       opened.acquireLock();
-      if (opened.readBindings().isEmpty()) {
+      if (readBindings(opened.records).isEmpty()) {
         opened.writeBindings(List.of());
       }
       return opened;
@@ -83,7 +89,7 @@ public final class TrusteeDirectory implements Closeable {
    */
   public synchronized void bindGeneration(int generation, Hash inputHash) throws IOException {
     GenerationBinding binding = new GenerationBinding(generation, inputHash);
-    Set<GenerationBinding> bindings = new LinkedHashSet<>(readBindings().orElse(List.of()));
+    Set<GenerationBinding> bindings = new LinkedHashSet<>(readBindings(records).orElse(List.of()));
     for (GenerationBinding stored : bindings) {
       if ((stored.generation() == generation) != stored.inputHash().equals(inputHash)) {
         throw new VerificationException(
@@ -139,6 +145,40 @@ public final class TrusteeDirectory implements Closeable {
                     "log.fork", "the board signed the conflicting checkpoints in " + evidence));
   }
 
+  /** Returns the file whose existence records that a replica refuses ballots after a fork. */
+  public static Path getReportedForkFile(Path directory) {
+    return directory.resolve(REPORTED_FORK_FILE);
+  }
+
+  /** Its check is not {@code log.fork}, so that no peer counts a relayed report as a witness. */
+  public static VerificationException createReportedForkAlarm() {
+    return new VerificationException(
+        "log.reported_fork", "trustees have reported a fork, so this replica refuses ballots");
+  }
+
+  /** Returns the alarm with which a node starts from {@code directory}. */
+  public static Optional<VerificationException> findStoredAlarm(Path directory) {
+    return findForkAlarm(directory)
+        .or(
+            () ->
+                Optional.of(getReportedForkFile(directory))
+                    .filter(Files::exists)
+                    .map(_ -> createReportedForkAlarm()));
+  }
+
+  /** Throws as {@link #open} does if the records in {@code directory} have another owner. */
+  public static void verifyOwner(Path directory, Hash electionId, TrusteeId trustee)
+      throws IOException {
+    readBindings(new RecordFiles(directory, electionId, trustee));
+  }
+
+  /**
+   * Returns the failure of the latest write. Without writes, a trustee cannot shuffle or decrypt.
+   */
+  public Optional<IOException> findWriteFailure() {
+    return records.findWriteFailure();
+  }
+
   @Override
   public void close() throws IOException {
     lockChannel.close();
@@ -155,7 +195,8 @@ public final class TrusteeDirectory implements Closeable {
     }
   }
 
-  private Optional<List<GenerationBinding>> readBindings() throws IOException {
+  private static Optional<List<GenerationBinding>> readBindings(RecordFiles records)
+      throws IOException {
     return records.readRecord(
         BINDINGS_FILE,
         reader ->
