@@ -4,21 +4,32 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.mixvote.cli.CommandResult.runCommand;
 
 import java.io.IOException;
+import java.io.Writer;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.OffsetDateTime;
+import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.mixvote.board.blob.BlobStore;
 import org.mixvote.board.environment.DiskStatus;
+import org.mixvote.board.message.Block;
+import org.mixvote.board.message.CertifiedBlock;
+import org.mixvote.board.state.Entry;
 import org.mixvote.board.storage.RocksBoardStore;
 import org.mixvote.board.storage.StoreOwner;
 import org.mixvote.common.Directories;
 import org.mixvote.common.Hash;
+import org.mixvote.election.entry.ReadyMessage;
+import org.mixvote.election.entry.TrusteeEntry;
+import org.mixvote.election.manifest.Manifest;
 import org.mixvote.election.participant.AddressBook;
 import org.mixvote.election.participant.TrusteeId;
 import org.mixvote.election.testing.TestElection;
@@ -26,6 +37,10 @@ import org.mixvote.node.directory.NodeFile;
 import org.mixvote.node.directory.PinnedNode;
 import org.mixvote.rehearsal.cluster.LoopbackPorts;
 import org.mixvote.replica.Replica;
+import org.mixvote.tlog.blob.Blob;
+import org.mixvote.tlog.blob.StoredBlob;
+import org.mixvote.tlog.entry.Tick;
+import org.mixvote.tlog.merkle.MerkleHash;
 import org.mixvote.trustee.storage.TrusteeDirectory;
 
 /** Pinning, backup and restore of stopped nodes. */
@@ -209,6 +224,82 @@ class DataDirectoryTest {
     runCommand("backup --data-directory ? --output-directory ?", data, backup).assertSuccess();
     restoreBackup().assertSuccess();
     assertThat(restored.resolve("postponements/0")).hasContent("entry");
+  }
+
+  @Test
+  void backupKeepsAForkThatPeersReported() throws IOException {
+    files.initializeNode(REPLICA, data, "").assertSuccess();
+    Files.createFile(Files.createDirectory(data.resolve("trustee")).resolve("reported-fork"));
+
+    runCommand("backup --data-directory ? --output-directory ?", data, backup).assertSuccess();
+    restoreBackup().assertSuccess();
+
+    assertThat(restored.resolve("trustee/reported-fork")).exists();
+  }
+
+  @Test
+  void backupThatLacksALoggedBlobFailsButRestores() throws IOException {
+    files.initializeNode(REPLICA, data, "").assertSuccess();
+    Manifest manifest = ELECTION.getManifest();
+    Blob keepList = new TestElection(4, 1, 11).getRoll().toBlob();
+    ReadyMessage ready = new ReadyMessage(1, new StoredBlob(keepList.getReference(), List.of()));
+    Entry entry =
+        Entry.of(
+            TrusteeEntry.sign(manifest, Hash.compute(), ELECTION.getKey(MIXER), ready).toEntry());
+    try (RocksBoardStore store =
+        RocksBoardStore.open(
+            Replica.getBoardDirectory(data),
+            new StoreOwner(manifest.getLogIdentity().logId(), 0))) {
+      List<Entry> entries = List.of(Entry.of(new Tick(1).toEntry()), entry);
+      store.appendBlock(
+          new CertifiedBlock(new Block(0, 0, MerkleHash.EMPTY_ROOT, entries), 0, List.of()));
+      store.sync();
+    }
+    BlobStore blobs = BlobStore.open(Replica.getBlobDirectory(data));
+    blobs.writeBlob(ELECTION.getRoll().toBlob());
+    blobs.writeDescriptor(keepList.getDescriptor());
+    String command = "backup --data-directory ? --output-directory ?";
+
+    runCommand(command, data, backup).assertFailure(1, "lacks 1 of the logged blobs");
+    assertThat(restoreBackup().assertSuccess().output()).contains("lacks 1 of the logged blobs");
+    runCommand(command + " --log-only", data, directory.resolve("log-only")).assertSuccess();
+    blobs.writeBlob(keepList);
+    runCommand(command, data, directory.resolve("complete")).assertSuccess();
+  }
+
+  /** The first restore reads one file from a pipe, so it waits there while the second runs. */
+  @Test
+  @Timeout(value = 120, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+  void concurrentRestoreIsRefusedAndLeavesTheFirstIntact() throws Exception {
+    writeReplicaBackup("");
+    Path secondBackup = directory.resolve("second-backup");
+    Directories.copyDirectory(backup, secondBackup);
+    Path pipe = backup.resolve(CHUNK_PATH);
+    Files.delete(pipe);
+    assertThat(new ProcessBuilder("mkfifo", pipe.toString()).start().waitFor()).isZero();
+
+    CompletableFuture<CommandResult> first =
+        CompletableFuture.supplyAsync(this::restoreBackup, Thread.ofPlatform().daemon()::start);
+    try (Writer writer = Files.newBufferedWriter(pipe)) {
+      runCommand("restore --backup ? --data-directory ?", secondBackup, restored)
+          .assertFailure(1, "another restore");
+      writer.write("chunk");
+    }
+
+    first.join().assertSuccess();
+    assertThat(restored.resolve(CHUNK_PATH)).hasContent("chunk");
+    assertThat(restored.toFile().list()).containsExactlyInAnyOrder("pinned", "board", "blobs");
+  }
+
+  @Test
+  void restoreReplacesWhatAKilledRestoreLeft() throws IOException {
+    writeReplicaBackup("");
+    Files.createDirectories(restored.resolve("restore.tmp/partial"));
+    Files.createFile(restored.resolve("restore-lock"));
+
+    restoreBackup().assertSuccess();
+
+    assertThat(restored.toFile().list()).containsExactlyInAnyOrder("pinned", "board", "blobs");
   }
 
   @Test

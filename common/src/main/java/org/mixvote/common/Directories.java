@@ -26,11 +26,20 @@ public final class Directories {
   private Directories() {}
 
   public static boolean isEmptyDirectory(Path path) throws IOException {
+    return containsOnly(path, Set.of());
+  }
+
+  /**
+   * Tells whether {@code path} is a directory with no children but {@code names} and lost+found.
+   */
+  public static boolean containsOnly(Path path, Set<String> names) throws IOException {
     if (!Files.isDirectory(path)) {
       return false;
     }
     try (Stream<Path> children = Files.list(path)) {
-      return children.allMatch(child -> child.endsWith(RECOVERY_DIRECTORY_NAME));
+      return children.allMatch(
+          child ->
+              child.endsWith(RECOVERY_DIRECTORY_NAME) || names.stream().anyMatch(child::endsWith));
     }
   }
 

@@ -52,6 +52,14 @@ public final class BlobStore {
     return new BlobStore(directory);
   }
 
+  /**
+   * Tells whether the store in {@code directory}, which may be in use, has every file of a blob.
+   */
+  public static boolean containsBlob(Path directory, Hash blobId) throws IOException {
+    BlobStore store = new BlobStore(directory);
+    return store.findDescriptor(blobId).filter(store::hasAllFiles).isPresent();
+  }
+
   public void writeBlob(Blob blob) throws IOException {
     BlobDescriptor descriptor = blob.getDescriptor();
     writeDescriptor(descriptor);

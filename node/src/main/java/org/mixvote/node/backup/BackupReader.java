@@ -6,6 +6,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Set;
 import java.util.stream.Stream;
 import org.mixvote.common.Directories;
 import org.mixvote.common.DurableFiles;
@@ -17,6 +18,7 @@ import org.mixvote.node.directory.PinnedNode;
 /** Verifies and restores a backup. */
 public final class BackupReader {
   private static final String STAGING_NAME = "restore" + DurableFiles.TEMPORARY_SUFFIX;
+  private static final String LOCK_NAME = "restore-lock";
 
   private final Path directory;
   private final Checksums checksums;
@@ -59,14 +61,32 @@ public final class BackupReader {
 
   /** Fills an absent or empty {@code dataDirectory}, which stays empty if a file is damaged. */
   public void restoreFiles(Path dataDirectory) throws IOException {
-    Path stagingDirectory = dataDirectory.resolve(STAGING_NAME);
-    Directories.deleteDirectory(stagingDirectory);
-    if (Files.exists(dataDirectory) && !Directories.isEmptyDirectory(dataDirectory)) {
+    requireNoData(dataDirectory);
+    DurableFiles.createDirectories(dataDirectory);
+    Path lockFile = dataDirectory.resolve(LOCK_NAME);
+    try (var _ = OperationLock.acquireLock(lockFile, "restore")) {
+      try {
+        requireNoData(dataDirectory);
+        copyFiles(dataDirectory);
+      } finally {
+        Files.delete(lockFile);
+      }
+    }
+  }
+
+  private static void requireNoData(Path dataDirectory) throws IOException {
+    if (Files.exists(dataDirectory)
+        && !Directories.containsOnly(dataDirectory, Set.of(STAGING_NAME, LOCK_NAME))) {
       throw new FileAlreadyExistsException(
           dataDirectory.toString(),
           null,
           "is not empty: stop the node and move its data away first");
     }
+  }
+
+  private void copyFiles(Path dataDirectory) throws IOException {
+    Path stagingDirectory = dataDirectory.resolve(STAGING_NAME);
+    Directories.deleteDirectory(stagingDirectory);
     try {
       summary.prepareTarget(stagingDirectory);
       Checksums.compute(

@@ -4,6 +4,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Instant;
+import org.jspecify.annotations.Nullable;
 import org.mixvote.common.DurableFiles;
 import org.mixvote.election.json.Json;
 import org.mixvote.election.participant.Role;
@@ -12,6 +13,7 @@ import org.mixvote.election.participant.Role;
  * The description of a backup, which its checksums cover.
  *
  * @param logSize the number of log entries; 0 for a mixer, which stores no log
+ * @param missingBlobCount the logged blobs that the replica lacked; absent if there are none
  */
 public record BackupSummary(
     int formatVersion,
@@ -21,6 +23,7 @@ public record BackupSummary(
     long creationTimeMs,
     long logSize,
     boolean includesBlobs,
+    @Nullable Integer missingBlobCount,
     int fileCount,
     long byteCount) {
   static final int FORMAT_VERSION = 1;
@@ -51,6 +54,13 @@ public record BackupSummary(
             logSize,
             fileCount,
             Math.ceilDiv(byteCount, 1 << 20),
-            includesBlobs ? "" : ", no blobs");
+            describeMissingBlobs());
+  }
+
+  private String describeMissingBlobs() {
+    if (missingBlobCount != null) {
+      return ", lacks %s of the logged blobs".formatted(missingBlobCount);
+    }
+    return includesBlobs ? "" : ", no blobs";
   }
 }

@@ -1,17 +1,16 @@
 package org.mixvote.node.backup;
 
 import java.io.IOException;
-import java.nio.channels.FileChannel;
 import java.nio.file.FileAlreadyExistsException;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
-import java.nio.file.StandardOpenOption;
 import java.nio.file.attribute.UserPrincipal;
 import java.time.Clock;
 import java.time.Duration;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.regex.Pattern;
 import org.mixvote.board.Board;
@@ -38,6 +37,9 @@ import org.mixvote.trustee.storage.TrusteeDirectory;
 public final class BackupWriter {
   private static final Duration SNAPSHOT_TIMEOUT = Duration.ofSeconds(30);
 
+  /** A blob is logged once a quorum has it, so a running replica can briefly lack the newest. */
+  private static final Duration REPLICATION_TIMEOUT = Duration.ofSeconds(60);
+
   /** Matches every path that a node writes. Other files are left by editors and file systems. */
   private static final Pattern OWN_PATH = Pattern.compile("(\\w[\\w.-]*/)*\\w[\\w.-]*");
 
@@ -47,6 +49,8 @@ public final class BackupWriter {
   private final Map<String, Path> sourcesByPath = new TreeMap<>();
   private final Clock clock;
   private long byteCount;
+  private boolean isReplicaRunning;
+  private int missingBlobCount;
 
   private BackupWriter(Path dataDirectory, PinnedNode node, boolean includesBlobs, Clock clock) {
     this.clock = clock;
@@ -78,34 +82,38 @@ public final class BackupWriter {
       writer.addFiles(
           (isMixer ? dataDirectory : Replica.getTrusteeDirectory(dataDirectory)).resolve(name));
     }
-    return isMixer ? writer.copyFiles(outputDirectory, 0) : writer.copyReplica(outputDirectory);
+    return isMixer
+        ? writer.copyFiles(outputDirectory, 0)
+        : writer.copyReplica(outputDirectory, manifest);
   }
 
-  private BackupSummary copyReplica(Path outputDirectory) throws IOException {
+  private BackupSummary copyReplica(Path outputDirectory, Manifest manifest) throws IOException {
     requireOwningUser();
     Path snapshotDirectory = ReplicaAdmin.getSnapshotDirectory(dataDirectory);
-    try (FileChannel lockChannel =
-        FileChannel.open(
-            dataDirectory.resolve("backup-lock"),
-            StandardOpenOption.CREATE,
-            StandardOpenOption.WRITE)) {
-      if (lockChannel.tryLock() == null) {
-        throw new IOException("another backup of " + dataDirectory + " is in progress");
-      }
+    try (var _ = OperationLock.acquireLock(dataDirectory.resolve("backup-lock"), "backup")) {
       Directories.deleteDirectory(snapshotDirectory);
       Files.createDirectory(snapshotDirectory);
       try {
         long logSize = writeSnapshot(snapshotDirectory);
-        addFiles(snapshotDirectory, Replica.getBoardDirectory(dataDirectory));
         addFiles(PendingPostponements.getDirectory(dataDirectory));
         if (includesBlobs) {
-          addFiles(Replica.getBlobDirectory(dataDirectory));
+          addBlobs(logSize == 0 ? Set.of() : LoggedBlobs.readBlobIds(snapshotDirectory, manifest));
         }
+        // Listed last, because each opening of the snapshot replaces some of its files.
+        addFiles(snapshotDirectory, Replica.getBoardDirectory(dataDirectory));
         return copyFiles(outputDirectory, logSize);
       } finally {
         Directories.deleteDirectory(snapshotDirectory);
       }
     }
+  }
+
+  private void addBlobs(Set<Hash> loggedBlobIds) throws IOException {
+    Path blobDirectory = Replica.getBlobDirectory(dataDirectory);
+    missingBlobCount =
+        LoggedBlobs.countMissingBlobs(
+            loggedBlobIds, blobDirectory, isReplicaRunning ? REPLICATION_TIMEOUT : Duration.ZERO);
+    addFiles(blobDirectory);
   }
 
   /** Files that another user, such as root, left in the directory would make the replica fail. */
@@ -128,6 +136,7 @@ public final class BackupWriter {
     try {
       BoardSnapshots.writeSnapshot(Replica.getBoardDirectory(dataDirectory), snapshotDirectory);
     } catch (DirectoryInUseException inUse) {
+      isReplicaRunning = true;
       Address admin =
           settings
               .readAddresses(manifest)
@@ -189,6 +198,7 @@ public final class BackupWriter {
             clock.millis(),
             logSize,
             includesBlobs,
+            missingBlobCount == 0 ? null : missingBlobCount,
             sourcesByPath.size(),
             byteCount);
     summary.prepareTarget(outputDirectory);
