@@ -14,9 +14,11 @@ import com.fasterxml.jackson.databind.ObjectReader;
 import com.fasterxml.jackson.databind.ObjectWriter;
 import com.fasterxml.jackson.databind.PropertyNamingStrategies;
 import com.fasterxml.jackson.databind.exc.InvalidNullException;
+import com.fasterxml.jackson.databind.exc.MismatchedInputException;
 import com.fasterxml.jackson.databind.exc.PropertyBindingException;
 import com.fasterxml.jackson.databind.json.JsonMapper;
 import java.io.IOException;
+import java.util.List;
 import java.util.regex.Pattern;
 import org.mixvote.common.MalformedDataException;
 
@@ -43,6 +45,10 @@ public final class Json {
           .build();
   private static final Pattern TRAILING_COMMA_MESSAGE =
       Pattern.compile("Unexpected character \\('[]}]'.*(field name|expected a (valid )?value)");
+  private static final Pattern COMMENT_MESSAGE =
+      Pattern.compile("Unexpected character \\('/'.*comment");
+  private static final List<Class<?>> INTEGER_TYPES =
+      List.of(int.class, long.class, Integer.class, Long.class);
 
   private Json() {}
 
@@ -118,8 +124,14 @@ public final class Json {
     if (exception.getCause() instanceof JsonParseException syntaxError) {
       return describeReason(syntaxError);
     }
-    if (exception instanceof JsonParseException) {
-      return describeSyntaxError(exception);
+    if (exception instanceof JsonParseException syntaxError) {
+      if (COMMENT_MESSAGE.matcher(exception.getOriginalMessage()).lookingAt()) {
+        return "JSON allows no comments";
+      }
+      return syntaxError.getProcessor() != null
+              && syntaxError.getProcessor().getParsingContext().inRoot()
+          ? "expected one JSON object and no other text"
+          : describeSyntaxError(exception);
     }
     if (!(exception instanceof JsonMappingException mapping) || mapping.getPath().isEmpty()) {
       return exception.getCause() instanceof RuntimeException refusal
@@ -131,6 +143,11 @@ public final class Json {
     }
     if (exception instanceof PropertyBindingException unknown) {
       return "unknown key " + unknown.getPropertyName();
+    }
+    if (exception instanceof MismatchedInputException mismatch
+        && INTEGER_TYPES.stream().anyMatch(type -> type.equals(mismatch.getTargetType()))
+        && mismatch.getOriginalMessage().startsWith("Cannot coerce")) {
+      return "expected an integer, without quotes or a decimal point";
     }
     return exception.getCause() instanceof RuntimeException cause
         ? String.valueOf(cause.getMessage())

@@ -46,6 +46,10 @@ class JsonTest {
       "mixer"          | null                            | missing value for key role
       :3               | :3.5                            | $.items[0].item_count, line 1
       :3               | :"3"                            | $.items[0].item_count
+      :3               | :3.0                            | expected an integer, without quotes or a decimal point
+      :3               | :"4"                            | expected an integer, without quotes or a decimal point
+      :3               | :3 /* three */                  | JSON allows no comments
+      {"items"         | ```json {"items"                | expected one JSON object and no other text
       "item_count":3   | "item_count":3,"item_count":4   | Duplicate
       "item_count":3   | "item_count":3,"extra":4        | unknown key extra
       "hash":"e3       | "hash":"zz                      | 64 hexadecimal digits
