@@ -1,7 +1,9 @@
 package org.mixvote.administration.voters;
 
+import java.util.ArrayList;
 import java.util.List;
 import java.util.regex.Pattern;
+import java.util.stream.IntStream;
 import org.mixvote.administration.input.CsvReader;
 
 /** Tells a cell with line breaks from rows that two stray quotes have joined into one. */
@@ -13,12 +15,14 @@ final class EnclosedRows {
   private final VoterColumns columns;
   private final CsvReader.Header header;
   private final int minimumCellCount;
+  private final int requiredCellCount;
   private final int idIndex;
   private final Pattern separator;
 
-  EnclosedRows(VoterColumns columns, int minimumCellCount) {
+  EnclosedRows(VoterColumns columns, RowSelector selector) {
     this.columns = columns;
-    this.minimumCellCount = minimumCellCount;
+    minimumCellCount = selector.getMinimumCellCount();
+    requiredCellCount = selector.getRequiredCellCount();
     header = columns.getHeader();
     idIndex = columns.getIndexes(FieldName.of(VoterField.ID)).getFirst();
     separator = Pattern.compile(Pattern.quote(String.valueOf(header.separator())));
@@ -28,6 +32,9 @@ final class EnclosedRows {
   boolean isCertain(CsvReader.Row row) {
     if (row.lines().size() == 1) {
       return false;
+    }
+    if (countMatchingCells(row) > ADDRESS_PART_COUNT) {
+      return true;
     }
     int firstCellCount = splitLine(row.lines().getFirst()).size();
     long rowCount =
@@ -43,10 +50,43 @@ final class EnclosedRows {
   boolean isPossible(CsvReader.Row row) {
     return row.lines().size() > 1
         && (!listRowLikeLines(row).isEmpty()
+            || countMatchingCells(row) > 0
             || row.cells().stream()
                 .anyMatch(
                     cell ->
                         cell.contains("\n") && splitLine(cell).size() >= header.names().size()));
+  }
+
+  /** Counts the cells of the later lines that have the form of the row itself. */
+  private int countMatchingCells(CsvReader.Row row) {
+    if (row.cells().stream()
+        .noneMatch(cell -> cell.contains("\n") && splitLine(cell).size() >= requiredCellCount)) {
+      return 0;
+    }
+    List<String> firstCells = new ArrayList<>(splitLine(row.lines().getFirst()));
+    firstCells.addAll(row.cells().stream().skip(firstCells.size()).toList());
+    return row.lines().stream()
+        .skip(1)
+        .map(this::splitLine)
+        .filter(cells -> hasSameForm(cells, firstCells))
+        .mapToInt(List::size)
+        .sum();
+  }
+
+  /**
+   * Compares ids, digits and leading spaces: in prose, unlike in most rows, one follows each comma.
+   */
+  private boolean hasSameForm(List<String> cells, List<String> firstCells) {
+    return Math.min(cells.size(), firstCells.size()) >= requiredCellCount
+        && !readNameCells(cells).isEmpty()
+        && formatShape(cells.get(idIndex)).equals(formatShape(firstCells.get(idIndex)))
+        && IntStream.range(0, requiredCellCount)
+            .filter(index -> !cells.get(index).isBlank() && !firstCells.get(index).isBlank())
+            .allMatch(
+                index ->
+                    !cells.get(index).startsWith(" ")
+                        && DIGITS.matcher(cells.get(index)).find()
+                            == DIGITS.matcher(firstCells.get(index)).find());
   }
 
   /** Returns the cells of the later lines that have enough of them, and an id like the row's. */
@@ -69,8 +109,11 @@ final class EnclosedRows {
   }
 
   private boolean hasDigitInName(List<String> cells) {
-    return columns.readNameCells(new CsvReader.Row(0, List.of(), cells, false)).stream()
-        .anyMatch(DIGITS.asPredicate());
+    return readNameCells(cells).stream().anyMatch(DIGITS.asPredicate());
+  }
+
+  private List<String> readNameCells(List<String> cells) {
+    return columns.readNameCells(new CsvReader.Row(0, List.of(), cells, false));
   }
 
   /** Two ditto marks give a cell that starts and ends at a boundary between cells. */

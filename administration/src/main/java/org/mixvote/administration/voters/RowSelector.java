@@ -1,13 +1,17 @@
 package org.mixvote.administration.voters;
 
+import static java.util.Objects.requireNonNull;
+
 import java.text.Normalizer;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.OptionalInt;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.BiPredicate;
 import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 import org.mixvote.administration.input.CsvReader;
@@ -45,6 +49,7 @@ final class RowSelector {
   private final Map<Integer, String> deathNotes = new TreeMap<>();
   private final List<Integer> unusedIndexes;
   private final int minimumCellCount;
+  private final int requiredCellCount;
   private long excludedCount;
 
   RowSelector(VoterColumns columns, ListOptions options) {
@@ -62,6 +67,11 @@ final class RowSelector {
     Set<Integer> usedIndexes = new HashSet<>(columns.collectUsedIndexes());
     usedIndexes.addAll(filters.keySet());
     minimumCellCount = Collections.max(usedIndexes) + 1;
+    requiredCellCount =
+        1
+            + filters.keySet().stream()
+                .filter(index -> !acceptsValue(index, ""))
+                .reduce(columns.findLastRequiredIndex(), Math::max);
     unusedIndexes =
         IntStream.range(0, header.names().size())
             .filter(index -> !usedIndexes.contains(index))
@@ -81,6 +91,41 @@ final class RowSelector {
     return minimumCellCount;
   }
 
+  /** Returns the number of cells that a row has even if it omits the empty ones at its end. */
+  int getRequiredCellCount() {
+    return requiredCellCount;
+  }
+
+  /** Tests {@code cell} against the filter of the column {@code index}, if it has one. */
+  boolean acceptsValue(int index, String cell) {
+    Filter filter = filters.get(index);
+    return filter == null || filter.acceptedValues().contains(normalizeValue(cell));
+  }
+
+  /**
+   * Tests whether {@code matcher} finds a value of the column's filter in a longer {@code cell}.
+   */
+  boolean containsValue(int index, String cell, BiPredicate<String, String> matcher) {
+    String text = normalizeValue(cell);
+    return requireNonNull(filters.get(index)).acceptedValues().stream()
+        .anyMatch(value -> !value.isEmpty() && !value.equals(text) && matcher.test(text, value));
+  }
+
+  /** Returns the index of the first column whose filter excludes {@code row}. */
+  OptionalInt findExcludingIndex(CsvReader.Row row) {
+    for (int index : filters.keySet()) {
+      if (!acceptsValue(index, row.getCell(index))) {
+        return OptionalInt.of(index);
+      }
+    }
+    return OptionalInt.empty();
+  }
+
+  boolean hasStatusHeader(int index) {
+    return index < header.names().size()
+        && STATUS_HEADER.matcher(Spelling.foldKey(header.names().get(index))).find();
+  }
+
   /** Returns the cells of {@code row} that the filters test. */
   List<String> readFilteredCells(CsvReader.Row row) {
     return filters.keySet().stream().map(row::getCell).toList();
@@ -88,13 +133,12 @@ final class RowSelector {
 
   /** Counts a well-formed {@code row}, and returns whether to validate it. */
   boolean selectRow(CsvReader.Row row) {
-    for (Map.Entry<Integer, Filter> entry : filters.entrySet()) {
-      String cell = row.getCell(entry.getKey());
-      if (!entry.getValue().acceptedValues().contains(normalizeValue(cell))) {
-        entry.getValue().excludedValues().addValue(cell);
-        excludedCount++;
-        return false;
-      }
+    OptionalInt excludingIndex = findExcludingIndex(row);
+    if (excludingIndex.isPresent()) {
+      int index = excludingIndex.getAsInt();
+      requireNonNull(filters.get(index)).excludedValues().addValue(row.getCell(index));
+      excludedCount++;
+      return false;
     }
     observedValues.forEach(
         (index, counts) -> {
@@ -117,9 +161,7 @@ final class RowSelector {
         (index, counts) -> {
           String name = header.names().get(index);
           String value = ineligibleValues.get(index);
-          if (value != null
-              || (counts.toMap().size() > 1
-                  && STATUS_HEADER.matcher(Spelling.foldKey(name)).find())) {
+          if (value != null || (counts.toMap().size() > 1 && hasStatusHeader(index))) {
             causes.add(
                 "the column \"%s\" looks like a status%s (%s)"
                     .formatted(

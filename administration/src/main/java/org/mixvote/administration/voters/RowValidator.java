@@ -4,9 +4,11 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.stream.Stream;
 import org.apache.commons.io.function.IORunnable;
 import org.jspecify.annotations.Nullable;
 import org.mixvote.administration.input.CsvReader;
+import org.mixvote.administration.voters.ShiftedRows.Finding;
 import org.mixvote.common.MalformedDataException;
 import org.mixvote.election.json.Constraints;
 import org.mixvote.election.manifest.Roll;
@@ -30,8 +32,8 @@ final class RowValidator {
   private final ImportReport report;
   private final ExternalSorter candidates;
   private final BatchPipeline<SelectedRow> pipeline = new BatchPipeline<>(this::validateBatch);
-  private final List<CsvReader.Row> firstRows = new ArrayList<>();
-  private @Nullable RowStructure structure;
+  private List<CsvReader.Row> pendingRows = new ArrayList<>();
+  private List<CsvReader.Row> previousRows = List.of();
   private int sampleCharacterCount;
   private Optional<String> country;
   private @Nullable VoterParser parser;
@@ -52,7 +54,7 @@ final class RowValidator {
     this.country = country;
     this.key = key;
     this.issuedRoll = issuedRoll;
-    enclosedRows = new EnclosedRows(columns, selector.getMinimumCellCount());
+    enclosedRows = new EnclosedRows(columns, selector);
     this.report = report;
     this.candidates = candidates;
   }
@@ -61,7 +63,8 @@ final class RowValidator {
   void validateRows(CsvReader csv) throws IOException {
     try (pipeline) {
       csv.readRows(row -> splitRow(csv, row));
-      selectFirstRows();
+      // The last rows may be too few to compare with each other.
+      selectPendingRows(Stream.concat(previousRows.stream(), pendingRows.stream()).toList());
       pipeline.submitBatch();
     }
     for (CsvReader.Row row : csv.listTitleRows()) {
@@ -110,25 +113,22 @@ final class RowValidator {
       return;
     }
     Constraints.requireRange("the row count", rowCount - emptyCount, 0, MAXIMUM_ROW_COUNT);
-    if (structure != null) {
-      selectRow(structure, row);
-      return;
-    }
-    firstRows.add(row);
+    pendingRows.add(row);
     sampleCharacterCount += countCharacters(row);
-    if (firstRows.size() == SAMPLE_SIZE || sampleCharacterCount > MAXIMUM_BATCH_CHARACTER_COUNT) {
-      selectFirstRows();
+    if (pendingRows.size() == SAMPLE_SIZE || sampleCharacterCount > MAXIMUM_BATCH_CHARACTER_COUNT) {
+      selectPendingRows(pendingRows);
     }
   }
 
-  private void selectFirstRows() throws IOException {
-    if (structure == null) {
-      structure = new RowStructure(columns, selector.getMinimumCellCount(), firstRows);
-      for (CsvReader.Row row : firstRows) {
-        selectRow(structure, row);
-      }
-      firstRows.clear();
+  /** Compares rows with their neighbours, because the values of a sorted list change. */
+  private void selectPendingRows(List<CsvReader.Row> sample) throws IOException {
+    RowStructure structure = new RowStructure(columns, selector, sample);
+    for (CsvReader.Row row : pendingRows) {
+      selectRow(structure, row);
     }
+    previousRows = pendingRows;
+    pendingRows = new ArrayList<>();
+    sampleCharacterCount = 0;
   }
 
   /**
@@ -138,7 +138,11 @@ final class RowValidator {
     if (issuedRoll.isEmpty()) {
       rowStructure.requireSameColumnOrder(row);
     }
-    Optional<String> structureError = rowStructure.findError(row);
+    Optional<Finding> finding = rowStructure.checkRow(row);
+    Optional<String> structureError = finding.filter(Finding::isRejection).map(Finding::cause);
+    if (finding.isPresent() && structureError.isEmpty()) {
+      report.addWarning(row.firstLineNumber(), "the row " + finding.get().cause());
+    }
     if (structureError.isEmpty() && !selector.selectRow(row)) {
       if (issuedRoll.isEmpty()) {
         addExcludedRow(row);
@@ -174,7 +178,7 @@ final class RowValidator {
   private boolean resemblesVoter(CsvReader.Row row) {
     try {
       return parser != null
-          && selector.getMinimumCellCount() <= row.cells().size()
+          && selector.getRequiredCellCount() <= row.cells().size()
           && parser.parseRow(row).voter().id().matches("\\P{L}+|\\S*\\d\\S*");
     } catch (MalformedDataException _) {
       return false;

@@ -138,8 +138,10 @@ final class VoterCells {
       throw createError(
           fieldName,
           text,
-          "has the character U+%04X, which indicates a wrong encoding; export the list again as UTF-8"
-              .formatted((int) text.charAt(damageIndex)));
+          text.charAt(damageIndex) == '&'
+              ? "has an HTML entity, a wrong encoding for a list; export it again as plain text"
+              : "has the character U+%04X, which indicates a wrong encoding; export the list again as UTF-8"
+                  .formatted((int) text.charAt(damageIndex)));
     }
     String composed = normalizeLine(text);
     if (composed.length() > MAXIMUM_LINE_LENGTH) {

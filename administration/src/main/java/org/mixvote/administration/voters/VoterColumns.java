@@ -95,6 +95,14 @@ final class VoterColumns {
     return indexes.values().stream().flatMap(Collection::stream).collect(Collectors.toSet());
   }
 
+  /** Returns the index of the last column in which every voter is expected to have a value. */
+  int findLastRequiredIndex() {
+    return indexes.entrySet().stream()
+        .filter(entry -> !entry.getKey().isMailing() && !entry.getKey().field().isOptional())
+        .flatMap(entry -> entry.getValue().stream())
+        .reduce(0, Math::max);
+  }
+
   Stream<Integer> streamAddressIndexes() {
     return indexes.entrySet().stream()
         .filter(entry -> entry.getKey().field().isAddressPart())

@@ -46,6 +46,15 @@ enum VoterField {
     return headers.matcher(foldedHeader).matches();
   }
 
+  /** Returns whether an empty cell is ordinary. */
+  boolean isOptional() {
+    return switch (this) {
+      case ID, NAME, FIRST_NAME, LAST_NAME, ADDRESS, STREET, HOUSE_NUMBER, POSTAL_CODE, CITY ->
+          false;
+      default -> true;
+    };
+  }
+
   boolean isAddressPart() {
     return compareTo(ADDRESS) >= 0 && compareTo(COUNTRY) <= 0;
   }

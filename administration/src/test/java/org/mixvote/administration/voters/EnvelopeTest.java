@@ -169,4 +169,14 @@ class EnvelopeTest {
                 .rejectedCount())
         .isOne();
   }
+
+  @Test
+  void namesAnHtmlEntity() throws IOException {
+    assertThat(
+            ImportedList.importText(directory, "id,name,address\n1,Ann&nbsp;Lee,Way 1")
+                .getFindings())
+        .singleElement()
+        .asString()
+        .contains("has an HTML entity");
+  }
 }

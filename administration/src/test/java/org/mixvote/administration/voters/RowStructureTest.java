@@ -39,13 +39,23 @@ class RowStructureTest {
   }
 
   @Test
-  @ExpectedToFail("the row has a permitted cell count, and its values fit their columns")
+  @ExpectedToFail("a clean list with a ward named Bienne has the same text")
   void findsASplitCityInAListThatOmitsEmptyCells() throws IOException {
     ImportedList list =
         importText(
             "id,name,street,city,ward~1,Ann,Way 1,Bern~2,Bob,Way 2,Sion~3,Eve,Way 3,Thun,Nord~4,Ida,Way 4,Biel,Bienne");
 
     assertThat(list.getFindings()).anyMatch(finding -> finding.startsWith("line 5"));
+  }
+
+  @Test
+  @ExpectedToFail("no row is unshifted, and the next column has the same values")
+  void findsACellThatEveryRowLacks() throws IOException {
+    assertThat(
+            importText(
+                    "id,name,address,city,Status,before~1,Ann,Bern,Active,Active,~2,Bob,Bern,Active,Away,~3,Eve,Bern,Active,Away,")
+                .getFindings())
+        .isNotEmpty();
   }
 
   @Test
@@ -80,7 +90,6 @@ class RowStructureTest {
       id,name,street,city,note~1,Ann,Way 1,Sion,new~2,Bob,Way 2, Rear,Bern,            | has 6 cells, but the header has 5
       id,name,address,phone~1,Ann,Way 1,,~2,Bob, Jr.,Way 2,,                           | has 6 cells, but most rows have 5
       id;vorname;name;strasse;plz;ort;kreis~1;Ann;Lee;Weg 1;8001;Bern;Nord~2;Roy;Weg 2;8001;Bern;Nord | has 6 cells, but the header has 7
-      id;name;strasse;ort;kreis~1;Ann;Weg 1;Bern;Nord~2;Bob;Weg 2;Ost                  | has 4 cells, but the header has 5
       id,name,address,Status,ward~1,Ann,Way 1,Active,N~2,Bob Way 2,Active,N            | has 4 cells, but the header has 5
       id,name,address,Status~1,Ann,Way 1,Active~ID,Name,Address,Status                 | repeats the header
       """)
@@ -187,7 +196,6 @@ class RowStructureTest {
   }
 
   @Test
-  @ExpectedToFail("the note restores the usual cell count, and is read as the status")
   void findsAMissingCellInAListThatOmitsEmptyCells() throws IOException {
     StringBuilder text = new StringBuilder("id,name,address,zip,city,Status,note");
     for (int index = 0; index < 2000; index++) {
@@ -219,12 +227,87 @@ class RowStructureTest {
             "id,name,address,Status,note~1,Ann,Way 1,Active,new~2,Bob, Jr.,Way 2,Active~3,Eve,Way 3,Active~4,Max,Way 4,Active");
 
     assertThat(list.ids()).containsExactly("1", "3", "4");
+    assertThat(list.getFindings()).singleElement().asString().startsWith("line 3: rejected");
+  }
+
+  /** Each text is also a clean list, of a voter who lives in Ost or Rear. */
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+      id;name;strasse;ort;kreis~1;Ann;Weg 1;Bern;Nord~2;Bob;Weg 2;Ost              | has 4 cells, but the header has 5
+      id,name,street,city,phone~1,A,Way 1,Bern~2,B,Way 2, Rear,Bern~3,C,Way 3,Bern | "Rear" in the column "city"
+      """)
+  void warnsOfARowWithTwoReadingsAndKeepsItsVoter(String text, String expectedCause)
+      throws IOException {
+    ImportedList list = importText(text);
+
+    assertThat(list.ids()).contains("1", "2");
+    assertThat(list.getFindings())
+        .singleElement()
+        .asString()
+        .startsWith("line 3: warning")
+        .contains(expectedCause);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {2, 10, 15, 100})
+  void findsEverySplitAddressHoweverFrequent(int period) throws IOException {
+    StringBuilder text = new StringBuilder("id,name,address,city,Status,birthplace");
+    for (int index = 0; index < 1500; index++) {
+      text.append(
+          "~%1$s,Ann,Way %1$s%2$s,Bern,Active"
+              .formatted(index, index % period == 0 ? ", Rear" : ""));
+    }
+    ImportSummary filtered = importText(text.toString()).summary();
+    ImportSummary unfiltered =
+        importText(text.toString().replaceAll(",Status|,Active", "")).summary();
+
+    assertThat(filtered.excludedCount()).isZero();
+    assertThat(filtered.rejectedCount()).isEqualTo(1500 / period);
+    assertThat(unfiltered.warningCount() + unfiltered.rejectedCount()).isEqualTo(1500 / period);
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "language,de",
+    "country,France",
+    "address 2,Flat 2",
+    "mailing address,Box 1 3001 Bern"
+  })
+  void readsRowsThatOmitAnOptionalLastColumn(String name, String value) throws IOException {
+    String text =
+        "id,name,address,%s~1,Ann,Way 1,~2,Bob,Way 2,%s~3,Eve,Way 3,~".formatted(name, value);
+    ImportedList list = importText(text.replace(",~", "~"));
+
+    assertThat(list.ids()).hasSize(3);
+    assertThat(list).isEqualTo(importText(text));
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "id,name,address~1,Ann,\"Way 1~2,Bob,Way 2~3,Eve,Way 3\"",
+        "id,name,address,city,Status~1,Ann,\"Way 1~2,Bob,Way 2,Bern,Active~3,Eve,Way 3\",Bern,Moved",
+        "id,name,address,phone,email,note~1,Ann,\"Way 1~2,Bob,Way 2,555~3,Eve,Way 3\",556",
+        "id,name,address,language~1,\"Ann,Way 1~2,Bob,Way 2~3,Eve\",Way 3"
+      })
+  void readsARowThatStrayQuotesEncloseInAUsedCell(String text) throws IOException {
+    ImportedList list = importText(text);
+
+    assertThat(list.ids()).contains("2");
+    assertThat(list.summary().rowCount()).isEqualTo(3);
+    assertThat(list.getFindings()).anyMatch(finding -> finding.startsWith("line 2: rejected"));
+  }
+
+  @Test
+  void findsASplitAddressWhoseCityIsACommonBirthplace() throws IOException {
     assertThat(
             importText(
-                    "id,name,street,city,phone~1,A,Way 1,Bern~2,B,Way 2, Rear,Bern~3,C,Way 3,Bern")
-                .ids())
-        .containsExactly("1", "3");
-    assertThat(list.getFindings()).singleElement().asString().startsWith("line 3: rejected");
+                    "id,name,street,city,birthplace~1,A,Way 1,Thun,Bern~2,B,Way 2, Rear,Bern~3,C,Way 3,Sion~4,D,Way 4,Chur")
+                .getFindings())
+        .anyMatch(finding -> finding.startsWith("line 3: warning"));
   }
 
   @Test
