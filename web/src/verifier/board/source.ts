@@ -5,6 +5,8 @@ import { setTimeout as sleep } from "node:timers/promises";
 import { requireCheck, VerificationError } from "../../protocol/encoding";
 
 const REQUEST_TIMEOUT_MS = 60_000;
+const EXTENSION_MS_PER_BYTE = 1000 / 1024;
+const MAXIMUM_EXTENSION_MS = 300_000;
 const RETRY_DELAY_MS = 1000;
 const MAXIMUM_ATTEMPT_COUNT = 10;
 
@@ -66,8 +68,30 @@ function openDirectory(directory: string): BoardSource {
   };
 }
 
-async function downloadFile(url: URL, maximumByteCount: number): Promise<Uint8Array> {
-  const signal = AbortSignal.timeout(REQUEST_TIMEOUT_MS);
+/** Each received KiB extends the timeout by a second, so that a slow link completes the file. */
+async function downloadWithTimeout(url: URL, maximumByteCount: number): Promise<Uint8Array> {
+  const controller = new AbortController();
+  const abortDownload = () => controller.abort(new Error("the download timed out"));
+  const startMs = performance.now();
+  let timer = setTimeout(abortDownload, REQUEST_TIMEOUT_MS);
+  try {
+    return await downloadFile(url, maximumByteCount, controller.signal, (byteCount) => {
+      const extensionMs = Math.min(byteCount * EXTENSION_MS_PER_BYTE, MAXIMUM_EXTENSION_MS);
+      const excessMs = Math.max(0, performance.now() - startMs - extensionMs);
+      clearTimeout(timer);
+      timer = setTimeout(abortDownload, Math.max(0, REQUEST_TIMEOUT_MS - excessMs));
+    });
+  } finally {
+    clearTimeout(timer);
+  }
+}
+
+async function downloadFile(
+  url: URL,
+  maximumByteCount: number,
+  signal: AbortSignal,
+  reportProgress: (byteCount: number) => void,
+): Promise<Uint8Array> {
   const { status, body } = await fetch(url, { signal, redirect: "manual" });
   if (status !== 200) {
     await body?.cancel();
@@ -81,6 +105,7 @@ async function downloadFile(url: URL, maximumByteCount: number): Promise<Uint8Ar
     byteCount += part.length;
     requireSize(url.href, byteCount, maximumByteCount);
     parts.push(part);
+    reportProgress(byteCount);
   };
   await body?.pipeTo(new WritableStream({ write }));
   return Buffer.concat(parts);
@@ -93,7 +118,7 @@ function openUrl(baseUrl: URL): BoardSource {
       const url = new URL(path, baseUrl);
       for (let attempt = 1; ; attempt++) {
         try {
-          return await downloadFile(url, maximumByteCount);
+          return await downloadWithTimeout(url, maximumByteCount);
         } catch (error) {
           if (error instanceof VerificationError) throw error;
           const cause = (error as Error).cause ?? error;

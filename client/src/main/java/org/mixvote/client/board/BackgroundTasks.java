@@ -2,12 +2,13 @@ package org.mixvote.client.board;
 
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.Executor;
+import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
 
 /** Runs blocking transfers on shared daemon threads. Each caller bounds its own concurrency. */
 final class BackgroundTasks {
-  private static final Executor EXECUTOR =
+  private static final ExecutorService EXECUTOR =
       Executors.newCachedThreadPool(Thread.ofPlatform().daemon().name("transfer-", 0).factory());
 
   private BackgroundTasks() {}
@@ -20,7 +21,13 @@ final class BackgroundTasks {
 
   /** Completes {@code result} with the outcome of {@code task}, then runs {@code callback}. */
   static <T> void runTask(Callable<T> task, CompletableFuture<T> result, Runnable callback) {
-    EXECUTOR.execute(
+    var _ = runInterruptibleTask(task, result, callback);
+  }
+
+  /** Like {@link #runTask}, and returns a future that can interrupt the task. */
+  static <T> Future<?> runInterruptibleTask(
+      Callable<T> task, CompletableFuture<T> result, Runnable callback) {
+    return EXECUTOR.submit(
         () -> {
           try {
             result.complete(task.call());

@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.mixvote.common.ByteReader;
@@ -42,9 +43,17 @@ final class BlobUpload {
   private final Hash blobId;
   private final CompletableFuture<?> result;
 
+  /** Requests in flight may finish after the result, but must not block later uploads for long. */
+  private final CompletableFuture<?> cancellation;
+
   private BlobUpload(
       LogIdentity identity, Hash firstEntryHash, Blob blob, CompletableFuture<?> result) {
     this.result = result;
+    this.cancellation =
+        result.handleAsync(
+            (_, _) -> true,
+            CompletableFuture.delayedExecutor(
+                HttpCopy.UPLOAD_TIMEOUT.toMillis(), TimeUnit.MILLISECONDS));
     this.identity = identity;
     this.firstEntryHash = firstEntryHash;
     this.blob = blob;
@@ -100,6 +109,7 @@ final class BlobUpload {
                 .formatted(identity.getQuorumSize(), blobId, cause.getMessage()),
             cause);
       }
+      tasks.restartFailedTasks(RETRY_TIMEOUT);
       tasks.pollResult(RETRY_TIMEOUT).ifPresent(acknowledgements::add);
     }
     return new StoredBlob(blob.getReference(), acknowledgements);
@@ -155,7 +165,8 @@ final class BlobUpload {
         replica.putBytes(
             BoardPaths.getDescriptorPath(blobId),
             blob.getDescriptor().toBytes(),
-            Integer.BYTES * (chunkCount + 1));
+            Integer.BYTES * (chunkCount + 1),
+            cancellation);
     List<Integer> chunkIndexes =
         ByteReader.decodeFully(
             response, reader -> reader.readList(chunkCount, ByteReader::readUint32));
@@ -183,7 +194,10 @@ final class BlobUpload {
             () -> {
               requireActive();
               return replica.putBytes(
-                  BoardPaths.getChunkPath(blobId, chunkIndex), blob.readChunk(chunkIndex), 0);
+                  BoardPaths.getChunkPath(blobId, chunkIndex),
+                  blob.readChunk(chunkIndex),
+                  0,
+                  cancellation);
             });
   }
 

@@ -8,10 +8,12 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.mixvote.audit.source.BoardCopy;
 import org.mixvote.audit.source.ResourceException;
+import org.mixvote.tlog.BoardPaths;
 import org.mixvote.transport.Futures;
 import org.mixvote.transport.http.HttpEndpoint;
 import org.mixvote.transport.http.HttpStatusException;
 import org.mixvote.transport.http.Response;
+import org.mixvote.transport.http.TransferDeadline;
 
 /**
  * A board at a replica or a static web server. A response with an error status becomes an
@@ -22,8 +24,8 @@ import org.mixvote.transport.http.Response;
 record HttpCopy(HttpEndpoint endpoint, TransferWindow uploadWindow) implements BoardCopy {
   static final Duration REQUEST_TIMEOUT = Duration.ofSeconds(30);
 
-  /** A node listener's limit for one body. The link carries at least one chunk for each replica. */
-  private static final Duration UPLOAD_TIMEOUT = Duration.ofSeconds(60);
+  /** A node listener's transfer timeout. */
+  static final Duration UPLOAD_TIMEOUT = Duration.ofSeconds(60);
 
   private static final Duration UPLOAD_TARGET_DURATION = Duration.ofSeconds(10);
 
@@ -46,12 +48,23 @@ record HttpCopy(HttpEndpoint endpoint, TransferWindow uploadWindow) implements B
 
   @Override
   public byte[] readBytes(String path, int maximumByteCount) throws IOException {
-    return awaitBody(path, endpoint.get("/" + path, maximumByteCount, REQUEST_TIMEOUT));
+    // A reader awaits every copy's checkpoint, so no copy may prolong that request.
+    return awaitBody(
+        path,
+        path.equals(BoardPaths.CHECKPOINT)
+            ? endpoint.get("/" + path, maximumByteCount, REQUEST_TIMEOUT)
+            : endpoint.downloadResource("/" + path, maximumByteCount, REQUEST_TIMEOUT));
   }
 
-  byte[] putBytes(String path, byte[] body, int maximumResponseByteCount) throws IOException {
-    return awaitBody(
-        path, endpoint.put("/" + path, body, maximumResponseByteCount, UPLOAD_TIMEOUT));
+  /** Aborts the request once {@code cancellation} completes. Only the replica sees its progress. */
+  byte[] putBytes(
+      String path, byte[] body, int maximumResponseByteCount, CompletableFuture<?> cancellation)
+      throws IOException {
+    Duration timeout = TransferDeadline.extendTimeout(UPLOAD_TIMEOUT, body.length);
+    CompletableFuture<Response> response =
+        endpoint.put("/" + path, body, maximumResponseByteCount, timeout);
+    var _ = cancellation.thenRun(() -> response.cancel(false));
+    return awaitBody(path, response);
   }
 
   byte[] postBytes(String path, byte[] body, int maximumResponseByteCount, Duration timeout)
@@ -77,6 +90,9 @@ record HttpCopy(HttpEndpoint endpoint, TransferWindow uploadWindow) implements B
                   exception.getErrorCode(),
                   exception.getMessage()),
           exception);
+    } finally {
+      // Aborts the request if this thread was interrupted.
+      response.cancel(false);
     }
   }
 }

@@ -10,18 +10,23 @@ import java.util.Optional;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Function;
+import java.util.function.LongConsumer;
 import org.mixvote.audit.source.BoardReader.Responses;
 
 /**
  * Calls interchangeable, untrusted servers with failover and hedging. Thread-safe.
  *
  * <p>The next server is called at once when one fails, and concurrently when one is slow. Outrun
- * calls are left to finish, because aborting one would close its TLS connection.
+ * calls are left to finish, because aborting one would close its TLS connection, unless the
+ * operation was so slow that they would congest the link.
  */
 final class ServerPool<S> {
   private static final Duration MINIMUM_HEDGE_DELAY = Duration.ofMillis(500);
   private static final Duration MAXIMUM_HEDGE_DELAY = Duration.ofSeconds(5);
   private static final int HEDGE_LATENCY_FACTOR = 4;
+
+  /** A congestion delays hedging for this multiple of its duration. */
+  private static final int CONGESTION_EXPIRY_FACTOR = 10;
 
   /**
    * A blocking call that validates its response, ends within a timeout, and may run concurrently.
@@ -36,10 +41,27 @@ final class ServerPool<S> {
 
   private record Success<T>(int orderIndex, T value) {}
 
+  /** A time in which more calls ran than can be Byzantine, so that this client's link was slow. */
+  private record Congestion(long durationNanos, long endNanos) {
+    long getHedgeDelayNanos() {
+      return System.nanoTime() - endNanos < CONGESTION_EXPIRY_FACTOR * durationNanos
+          ? durationNanos
+          : 0;
+    }
+  }
+
   private final List<Member<S>> members;
+  private final Duration requestTimeout;
   private final AtomicInteger rotation = new AtomicInteger();
+  private volatile Congestion congestion = new Congestion(0, 0);
 
   ServerPool(List<S> servers) {
+    this(servers, HttpCopy.REQUEST_TIMEOUT);
+  }
+
+  /** No slow call delays the call of another server by more than {@code requestTimeout}. */
+  ServerPool(List<S> servers, Duration requestTimeout) {
+    this.requestTimeout = requestTimeout;
     if (servers.isEmpty()) {
       throw new IllegalArgumentException("servers is empty");
     }
@@ -75,8 +97,9 @@ final class ServerPool<S> {
             MAXIMUM_HEDGE_DELAY.toNanos());
     return callInOrder(
         order,
-        Duration.ofNanos(hedgeNanos),
+        Duration.ofNanos(Math.max(hedgeNanos, congestion.getHedgeDelayNanos())),
         maximumAbandonedCount,
+        this::recordCongestion,
         member -> measureCall(member, call));
   }
 
@@ -95,7 +118,11 @@ final class ServerPool<S> {
     Collections.rotate(order, -rotation.getAndIncrement());
     order.addAll(skipped);
     return callInOrder(
-        order, hedgeDelay, getByzantineCount(), member -> call.callServer(member.server()));
+        order,
+        hedgeDelay,
+        getByzantineCount(),
+        _ -> {},
+        member -> call.callServer(member.server()));
   }
 
   /** Waits for every server, and throws unless at least one response is valid. */
@@ -117,6 +144,14 @@ final class ServerPool<S> {
     return (members.size() - 1) / 3;
   }
 
+  /** On a slow link, a hedged call only takes bandwidth from the first one. */
+  private void recordCongestion(long durationNanos) {
+    if (durationNanos > MAXIMUM_HEDGE_DELAY.toNanos()) {
+      congestion =
+          new Congestion(Math.min(durationNanos, requestTimeout.toNanos()), System.nanoTime());
+    }
+  }
+
   /** Evaluates {@code sortKey} once for each member, because statistics change concurrently. */
   private List<Member<S>> sortMembers(Function<ServerStatistics, Long> sortKey) {
     return members.stream()
@@ -130,45 +165,62 @@ final class ServerPool<S> {
       List<Member<S>> order,
       Duration hedgeDelay,
       int maximumAbandonedCount,
+      LongConsumer congestionListener,
       Call<Member<S>, T> call)
       throws IOException {
     long startNanos = System.nanoTime();
     TaskGroup<Success<T>> tasks = new TaskGroup<>();
     int startedCount = 0;
-    while (startedCount < order.size() || tasks.getPendingCount() > 0) {
-      if (startedCount < order.size()) {
-        int orderIndex = startedCount++;
-        tasks.startTask(() -> new Success<>(orderIndex, callMember(order.get(orderIndex), call)));
-      }
-      // The delay grows with the calls in flight, so that hedging does not amplify an overload.
-      int pendingCount = tasks.getPendingCount();
-      Optional<Success<T>> success =
-          tasks.pollResult(
-              startedCount < order.size()
-                  ? hedgeDelay.multipliedBy(pendingCount)
-                  : MAXIMUM_HEDGE_DELAY);
-      if (success.isPresent()) {
-        int orderIndex = success.get().orderIndex();
-        // Servers that were called at the same time as the fastest one need not be slow.
-        if (hedgeDelay.isPositive()) {
-          order.subList(0, orderIndex).forEach(member -> member.statistics().recordSuspicion());
+    long congestionStartNanos = startNanos;
+    try {
+      while (startedCount < order.size() || tasks.getPendingCount() > 0) {
+        if (startedCount < order.size()) {
+          int orderIndex = startedCount++;
+          tasks.startTask(() -> new Success<>(orderIndex, callMember(order.get(orderIndex), call)));
+        } else {
+          tasks.restartFailedTasks(requestTimeout);
         }
-        order.get(orderIndex).statistics().clearSuspicion(startNanos);
-        return success.get().value();
+        // The delay grows with the calls in flight, so that hedging does not amplify an overload.
+        int pendingCount = tasks.getPendingCount();
+        Optional<Success<T>> success =
+            tasks.pollResult(
+                startedCount < order.size()
+                    ? Collections.min(
+                        List.of(hedgeDelay.multipliedBy(pendingCount), requestTimeout))
+                    : MAXIMUM_HEDGE_DELAY);
+        if (pendingCount <= Math.max(1, getByzantineCount())) {
+          congestionStartNanos = System.nanoTime();
+        }
+        if (success.isPresent()) {
+          int orderIndex = success.get().orderIndex();
+          // Servers that were called at the same time as the fastest one need not be slow.
+          if (hedgeDelay.isPositive()) {
+            order.subList(0, orderIndex).forEach(member -> member.statistics().recordSuspicion());
+          }
+          order.get(orderIndex).statistics().clearSuspicion(startNanos);
+          congestionListener.accept(System.nanoTime() - congestionStartNanos);
+          return success.get().value();
+        }
+        boolean hasTimedOut = tasks.getPendingCount() == pendingCount;
+        if (hasTimedOut && startedCount == order.size() && pendingCount <= maximumAbandonedCount) {
+          break;
+        }
       }
-      boolean hasTimedOut = tasks.getPendingCount() == pendingCount;
-      if (hasTimedOut && startedCount == order.size() && pendingCount <= maximumAbandonedCount) {
-        break;
+      throw tasks.combineFailures();
+    } finally {
+      if (System.nanoTime() - startNanos > MAXIMUM_HEDGE_DELAY.toNanos()) {
+        tasks.interruptTasks();
       }
     }
-    throw tasks.combineFailures();
   }
 
   private <T> T callMember(Member<S> member, Call<Member<S>, T> call) throws IOException {
     try {
       return call.callServer(member);
     } catch (IOException exception) {
-      member.statistics().recordSuspicion();
+      if (!Thread.currentThread().isInterrupted()) {
+        member.statistics().recordSuspicion();
+      }
       throw exception;
     }
   }

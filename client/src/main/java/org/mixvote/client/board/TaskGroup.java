@@ -9,6 +9,7 @@ import java.util.Optional;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Future;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.Collectors;
@@ -16,14 +17,43 @@ import org.mixvote.transport.Futures;
 
 /** Concurrent tasks whose outcomes one thread consumes in order of completion. */
 final class TaskGroup<T> {
-  private final BlockingQueue<CompletableFuture<T>> completedTasks = new LinkedBlockingQueue<>();
-  private final List<IOException> failures = new ArrayList<>();
+  private record Task<T>(Callable<T> callable, CompletableFuture<T> result, boolean isRetry) {}
+
+  private record Failure<T>(Callable<T> callable, IOException exception, long timeNanos) {}
+
+  private final List<Future<?>> executions = new ArrayList<>();
+  private final BlockingQueue<Task<T>> completedTasks = new LinkedBlockingQueue<>();
+  private final List<Failure<T>> failures = new ArrayList<>();
   private int pendingCount;
+  private int firstAttemptCount;
 
   void startTask(Callable<T> task) {
+    firstAttemptCount++;
+    startAttempt(task, /* isRetry= */ false);
+  }
+
+  private void startAttempt(Callable<T> task, boolean isRetry) {
     CompletableFuture<T> result = new CompletableFuture<>();
     pendingCount++;
-    BackgroundTasks.runTask(task, result, () -> completedTasks.add(result));
+    executions.add(
+        BackgroundTasks.runInterruptibleTask(
+            task, result, () -> completedTasks.add(new Task<>(task, result, isRetry))));
+  }
+
+  /**
+   * Repeats the tasks that failed over {@code delay} ago, so that slow ones cannot prevent a retry.
+   * It stops with the last first attempt, since retries would otherwise prolong each other forever.
+   */
+  void restartFailedTasks(Duration delay) {
+    while (firstAttemptCount > 0
+        && !failures.isEmpty()
+        && System.nanoTime() - failures.getFirst().timeNanos() > delay.toNanos()) {
+      startAttempt(failures.removeFirst().callable(), /* isRetry= */ true);
+    }
+  }
+
+  void interruptTasks() {
+    executions.forEach(execution -> execution.cancel(/* mayInterruptIfRunning= */ true));
   }
 
   int getPendingCount() {
@@ -36,32 +66,37 @@ final class TaskGroup<T> {
    */
   Optional<T> pollResult(Duration timeout) throws InterruptedIOException {
     try {
-      CompletableFuture<T> task = completedTasks.poll(timeout.toNanos(), TimeUnit.NANOSECONDS);
-      if (task != null) {
-        pendingCount--;
-        return Optional.of(Futures.await(task));
-      }
+      Task<T> task = completedTasks.poll(timeout.toNanos(), TimeUnit.NANOSECONDS);
+      return task == null ? Optional.empty() : recordOutcome(task);
     } catch (InterruptedException exception) {
       throw Futures.convertInterruption(exception);
-    } catch (IOException exception) {
-      failures.add(exception);
     }
-    return Optional.empty();
+  }
+
+  private Optional<T> recordOutcome(Task<T> task) {
+    pendingCount--;
+    firstAttemptCount -= task.isRetry() ? 0 : 1;
+    try {
+      return Optional.of(Futures.await(task.result()));
+    } catch (IOException exception) {
+      failures.add(new Failure<>(task.callable(), exception, System.nanoTime()));
+      return Optional.empty();
+    }
   }
 
   List<IOException> getFailures() {
-    return List.copyOf(failures);
+    return failures.stream().map(Failure::exception).toList();
   }
 
   /** Returns one exception with the messages of all recorded failures, which it suppresses. */
   IOException combineFailures() {
     IOException combined =
         new IOException(
-            failures.stream()
+            getFailures().stream()
                 .map(Throwable::getMessage)
                 .distinct()
                 .collect(Collectors.joining("; ")));
-    failures.forEach(combined::addSuppressed);
+    getFailures().forEach(combined::addSuppressed);
     return combined;
   }
 }

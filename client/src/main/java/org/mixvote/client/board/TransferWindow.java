@@ -57,6 +57,14 @@ public final class TransferWindow {
     }
   }
 
+  /** Returns the size of a window after one of its transfers has ended. */
+  static int adaptSize(int size, long durationNanos, long targetNanos, boolean hasSucceeded) {
+    if (durationNanos > targetNanos) {
+      return Math.max(1, size / 2);
+    }
+    return hasSucceeded && durationNanos < targetNanos / 2 ? size + 1 : size;
+  }
+
   private void awaitRoom() throws InterruptedIOException {
     lock.lock();
     try {
@@ -78,12 +86,9 @@ public final class TransferWindow {
     lock.lock();
     try {
       lastEndNanos = clockNanos.getAsLong();
-      long durationNanos = lastEndNanos - startNanos;
-      if (durationNanos > targetNanos) {
-        size = Math.max(1, size / 2);
-      } else if (hasSucceeded && durationNanos < targetNanos / 2) {
-        size = Math.min(size + 1, MAXIMUM_SIZE);
-      }
+      size =
+          Math.min(
+              adaptSize(size, lastEndNanos - startNanos, targetNanos, hasSucceeded), MAXIMUM_SIZE);
       activeCount--;
       transferEnd.signalAll();
     } finally {

@@ -10,8 +10,37 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.atomic.AtomicBoolean;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.mixvote.transport.Futures;
 
+@Timeout(60)
 class ServerPoolTest {
+  @Test
+  void tricklingServerPreventsNoRetryOfAnotherAndIsThenInterrupted() throws Exception {
+    ServerPool<String> pool =
+        new ServerPool<>(List.of("trickling", "intact"), Duration.ofMillis(100));
+    AtomicBoolean hasFailed = new AtomicBoolean();
+    CompletableFuture<Boolean> interruption = new CompletableFuture<>();
+
+    String result =
+        pool.callFastestOfAll(
+            server -> {
+              if (server.equals("trickling")) {
+                try {
+                  Futures.sleep(Duration.ofSeconds(40));
+                } finally {
+                  interruption.complete(Thread.currentThread().isInterrupted());
+                }
+              } else if (!hasFailed.getAndSet(true)) {
+                throw new IOException("injected failure");
+              }
+              return server;
+            });
+
+    assertThat(result).isEqualTo("intact");
+    assertThat(interruption.get()).isTrue();
+  }
+
   @Test
   void responseToAnEarlierRequestDoesNotClearASuspicion() throws Exception {
     ServerPool<String> pool = new ServerPool<>(List.of("first", "second"));

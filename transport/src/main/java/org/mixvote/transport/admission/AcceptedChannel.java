@@ -1,6 +1,7 @@
 package org.mixvote.transport.admission;
 
 import io.netty.channel.Channel;
+import io.netty.channel.ChannelOutboundBuffer;
 import io.netty.channel.EventLoop;
 import io.netty.channel.socket.nio.NioSocketChannel;
 import io.vertx.core.MultiMap;
@@ -33,6 +34,7 @@ public final class AcceptedChannel extends NioSocketChannel implements Connectio
   private long idleStartNanos = System.nanoTime();
   private @Nullable Future<?> idleTimer;
   private volatile boolean isAborted;
+  private volatile long lastWriteNanos = System.nanoTime();
 
   AcceptedChannel(
       Channel parent,
@@ -73,6 +75,18 @@ public final class AcceptedChannel extends NioSocketChannel implements Connectio
     if (isRegistered() && !eventLoop().isShuttingDown()) {
       eventLoop().execute(() -> unsafe().close(newPromise()));
     }
+  }
+
+  /** Returns when the socket last had room for pending output. Thread-safe. */
+  public long getLastWriteNanos() {
+    return lastWriteNanos;
+  }
+
+  /** Netty does not call this while it waits for a full socket to become writable. */
+  @Override
+  protected void doWrite(ChannelOutboundBuffer output) throws Exception {
+    lastWriteNanos = System.nanoTime();
+    super.doWrite(output);
   }
 
   @Override

@@ -2,11 +2,13 @@ package org.mixvote.transport.admission;
 
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
+import java.util.List;
 import java.util.NavigableMap;
 import java.util.Optional;
 import java.util.SequencedMap;
 import java.util.SequencedSet;
 import java.util.TreeMap;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -69,6 +71,13 @@ public final class FairShareTable<T> {
 
   public synchronized Optional<T> findOldestItem() {
     return root.count == 0 ? Optional.empty() : Optional.of(clientsByItem.firstEntry().getKey());
+  }
+
+  /**
+   * Returns the items in the order of their addition, up to the first that fails {@code condition}.
+   */
+  public synchronized List<T> listOldestItems(Predicate<T> condition) {
+    return clientsByItem.keySet().stream().takeWhile(condition).toList();
   }
 
   synchronized Optional<T> findOldestItem(ClientId client) {

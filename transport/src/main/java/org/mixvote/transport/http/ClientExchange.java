@@ -20,6 +20,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.RejectedExecutionException;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 import javax.net.ssl.SSLHandshakeException;
 import org.jspecify.annotations.Nullable;
@@ -32,11 +33,24 @@ final class ClientExchange {
   private final URI baseUrl;
   private final RequestOptions options;
   private final int maximumResponseByteCount;
+  private final boolean extendsTimeout;
+  private final ResponseProgress progress;
   private final CompletableFuture<Response> result = new CompletableFuture<>();
   private @Nullable HttpClientRequest openRequest;
   private int receivedByteCount;
+  private long startNanos;
+  private long startByteCount;
+  private long timerId;
 
-  ClientExchange(URI baseUrl, RequestOptions options, int maximumResponseByteCount) {
+  /** With {@code extendsTimeout}, the response has a {@link TransferDeadline}. */
+  ClientExchange(
+      URI baseUrl,
+      RequestOptions options,
+      int maximumResponseByteCount,
+      boolean extendsTimeout,
+      ResponseProgress progress) {
+    this.progress = progress;
+    this.extendsTimeout = extendsTimeout;
     this.baseUrl = baseUrl;
     this.options = options;
     this.maximumResponseByteCount = maximumResponseByteCount;
@@ -57,12 +71,9 @@ final class ClientExchange {
       Context context, HttpClientAgent client, byte[] body, long timeoutMillis) {
     try {
       Vertx vertx = context.owner();
-      long timerId =
-          vertx.setTimer(
-              timeoutMillis,
-              _ ->
-                  reportFailure(
-                      new TimeoutException("no response within " + timeoutMillis + " ms")));
+      startNanos = System.nanoTime();
+      startByteCount = progress.getByteCount();
+      timerId = vertx.setTimer(timeoutMillis, _ -> checkTimeout(vertx, timeoutMillis));
       Future.fromCompletionStage(result, context)
           .onComplete(
               _ -> {
@@ -78,6 +89,31 @@ final class ClientExchange {
           .onComplete(request -> sendBody(request, body), this::reportFailure);
     } catch (IllegalStateException exception) {
       reportFailure(exception);
+    }
+  }
+
+  private void checkTimeout(Vertx vertx, long timeoutMillis) {
+    long byteCount = progress.getByteCount() - startByteCount;
+    if (!extendsTimeout || byteCount == 0) {
+      reportFailure(new TimeoutException("no response within " + timeoutMillis + " ms"));
+      return;
+    }
+    long nowNanos = System.nanoTime();
+    long remainingMillis =
+        TimeUnit.NANOSECONDS.toMillis(
+            TransferDeadline.computeRemainingNanos(
+                Duration.ofMillis(timeoutMillis),
+                byteCount,
+                nowNanos - startNanos,
+                nowNanos - progress.getLastReadNanos()));
+    if (remainingMillis > 0) {
+      timerId = vertx.setTimer(remainingMillis, _ -> checkTimeout(vertx, timeoutMillis));
+    } else {
+      reportFailure(
+          new TimeoutException(
+              "the response is incomplete after %s ms and %s bytes"
+                  .formatted(
+                      TimeUnit.NANOSECONDS.toMillis(nowNanos - startNanos), receivedByteCount)));
     }
   }
 
@@ -106,6 +142,7 @@ final class ClientExchange {
             reportFailure(new IOException("the response exceeds " + maximumByteCount + " bytes"));
           } else {
             receivedByteCount += chunk.length();
+            progress.recordBytes(chunk.length());
             parts.add(chunk);
           }
         });

@@ -51,6 +51,7 @@ public final class HttpEndpoint implements AutoCloseable {
   private final String basePath;
   private final HttpClientAgent client;
   private final Context context;
+  private final ResponseProgress progress = new ResponseProgress();
 
   private HttpEndpoint(
       Vertx vertx,
@@ -176,17 +177,42 @@ public final class HttpEndpoint implements AutoCloseable {
 
   public CompletableFuture<Response> get(
       String path, int maximumResponseByteCount, Duration timeout) {
-    return sendRequest(HttpMethod.GET, path, new byte[0], maximumResponseByteCount, timeout);
+    return sendRequest(
+        HttpMethod.GET,
+        path,
+        new byte[0],
+        maximumResponseByteCount,
+        timeout,
+        /* extendsTimeout= */ false);
+  }
+
+  /** Like {@link #get}, but the response has a {@link TransferDeadline}. */
+  public CompletableFuture<Response> downloadResource(
+      String path, int maximumResponseByteCount, Duration timeout) {
+    return sendRequest(
+        HttpMethod.GET,
+        path,
+        new byte[0],
+        maximumResponseByteCount,
+        timeout,
+        /* extendsTimeout= */ true);
   }
 
   public CompletableFuture<Response> post(
       String path, byte[] body, int maximumResponseByteCount, Duration timeout) {
-    return sendRequest(HttpMethod.POST, path, body, maximumResponseByteCount, timeout);
+    return sendRequest(
+        HttpMethod.POST,
+        path,
+        body,
+        maximumResponseByteCount,
+        timeout,
+        /* extendsTimeout= */ false);
   }
 
   public CompletableFuture<Response> put(
       String path, byte[] body, int maximumResponseByteCount, Duration timeout) {
-    return sendRequest(HttpMethod.PUT, path, body, maximumResponseByteCount, timeout);
+    return sendRequest(
+        HttpMethod.PUT, path, body, maximumResponseByteCount, timeout, /* extendsTimeout= */ false);
   }
 
   /**
@@ -214,7 +240,12 @@ public final class HttpEndpoint implements AutoCloseable {
 
   @SuppressWarnings("ReachabilityFenceUsage")
   private CompletableFuture<Response> sendRequest(
-      HttpMethod method, String path, byte[] body, int maximumResponseByteCount, Duration timeout) {
+      HttpMethod method,
+      String path,
+      byte[] body,
+      int maximumResponseByteCount,
+      Duration timeout,
+      boolean extendsTimeout) {
     URI baseUrl = getBaseUrl();
     RequestOptions options =
         new RequestOptions()
@@ -223,7 +254,7 @@ public final class HttpEndpoint implements AutoCloseable {
             .setMethod(method)
             .setURI(encodeNonAscii(basePath + path));
     CompletableFuture<Response> response =
-        new ClientExchange(baseUrl, options, maximumResponseByteCount)
+        new ClientExchange(baseUrl, options, maximumResponseByteCount, extendsTimeout, progress)
             .start(context, client, body, timeout);
     // Vert.x closes a client that is garbage collected, which fails requests without a connection.
     var _ = response.whenComplete((_, _) -> Reference.reachabilityFence(client));

@@ -37,6 +37,9 @@ final class ServerExchange {
 
   private static final long HTTP2_CANCEL = 8;
 
+  /** A node closes a connection on which it reads nothing, also while its own upload runs. */
+  private static final long PING_INTERVAL_NANOS = Duration.ofSeconds(20).toNanos();
+
   private final HttpServerRequest request;
   private final TransferMonitor transferMonitor;
   private final Context context = Vertx.currentContext();
@@ -44,10 +47,16 @@ final class ServerExchange {
   private final ClientId client;
   private @Nullable RequestLimit permitSource;
   private volatile long transferStartNanos;
+  private volatile long lastReadNanos = System.nanoTime();
+  private long lastPingNanos = lastReadNanos;
+
+  /** The received part of the request's body, and then the size of the response's. */
+  private volatile int transferByteCount;
+
   private boolean isTransferring;
   private boolean hasEnded;
   private Buffer body = Buffer.buffer(0);
-  private boolean isReading = true;
+  private volatile boolean isReading = true;
 
   ServerExchange(HttpServerRequest request, TransferMonitor transferMonitor) {
     this.request = request;
@@ -65,6 +74,15 @@ final class ServerExchange {
   /** Returns whether the current transfer began over {@code duration} ago. Thread-safe. */
   boolean hasTransferredFor(Duration duration) {
     return System.nanoTime() - transferStartNanos > duration.toNanos();
+  }
+
+  /** Returns whether the current transfer is past its {@link TransferDeadline}. Thread-safe. */
+  boolean hasTransferExpired(Duration timeout) {
+    long nowNanos = System.nanoTime();
+    long progressNanos = isReading ? lastReadNanos : channel.getLastWriteNanos();
+    return TransferDeadline.computeRemainingNanos(
+            timeout, transferByteCount, nowNanos - transferStartNanos, nowNanos - progressNanos)
+        < 0;
   }
 
   /** Aborts the current transfer, unless it ends first. Thread-safe. */
@@ -97,6 +115,7 @@ final class ServerExchange {
       releaseResources();
       return;
     }
+    transferByteCount = response.getBody().length;
     startTransfer();
     if (response.getBody().length <= SMALL_BODY_BYTE_COUNT) {
       releasePermit();
@@ -163,9 +182,20 @@ final class ServerExchange {
       try {
         requireBodyWithinLimit(route, (long) body.length() + chunk.length());
         body.appendBuffer(chunk);
+        recordReadProgress();
       } catch (HttpStatusException exception) {
         sendFailure(route, exception);
       }
+    }
+  }
+
+  private void recordReadProgress() {
+    transferByteCount = body.length();
+    lastReadNanos = System.nanoTime();
+    if (request.version() == HttpVersion.HTTP_2
+        && lastReadNanos - lastPingNanos > PING_INTERVAL_NANOS) {
+      lastPingNanos = lastReadNanos;
+      request.connection().ping(Buffer.buffer(new byte[Long.BYTES]));
     }
   }
 

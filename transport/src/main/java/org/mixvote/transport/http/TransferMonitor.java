@@ -1,7 +1,6 @@
 package org.mixvote.transport.http;
 
 import java.time.Duration;
-import java.util.Optional;
 import java.util.concurrent.atomic.LongAdder;
 import org.mixvote.transport.admission.FairShareTable;
 
@@ -45,10 +44,8 @@ final class TransferMonitor {
   }
 
   void abortExpiredTransfers() {
-    Optional<ServerExchange> expired;
-    do {
-      expired = transfers.findOldestItem().filter(oldest -> oldest.hasTransferredFor(timeout));
-      expired.ifPresent(this::abortTransfer);
-    } while (expired.isPresent());
+    transfers.listOldestItems(exchange -> exchange.hasTransferredFor(timeout)).stream()
+        .filter(exchange -> exchange.hasTransferExpired(timeout))
+        .forEach(this::abortTransfer);
   }
 }
