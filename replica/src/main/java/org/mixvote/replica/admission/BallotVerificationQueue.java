@@ -126,7 +126,7 @@ public final class BallotVerificationQueue {
 
   private static void enqueueTask(Task task, FairShareTable<Task> queue, int capacity) {
     discardExpiredTasks(queue);
-    if (!queue.tryAddItem(task.clientId(), task, capacity)) {
+    if (!queue.tryAddRequestItem(task.clientId(), task, capacity)) {
       task.result()
           .completeExceptionally(
               new HttpStatusException(

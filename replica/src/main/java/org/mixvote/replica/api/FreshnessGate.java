@@ -75,7 +75,7 @@ final class FreshnessGate {
 
   private CompletableFuture<CertifiedCheckpoint> waitForLogSize(Request request, long logSize) {
     if (!board.isReady()
-        || !waitingRequests.tryAddItem(
+        || !waitingRequests.tryAddRequestItem(
             request.getClientId(), request, MAXIMUM_WAITING_REQUEST_COUNT)) {
       throw createBehindException(logSize);
     }

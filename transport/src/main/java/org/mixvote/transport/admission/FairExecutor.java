@@ -12,7 +12,7 @@ public final class FairExecutor implements AutoCloseable {
   private final ExecutorService threads;
   private final int queueCapacity;
 
-  /** Creates a pool whose queue is bounded as in {@link FairShareTable#tryAddItem}. */
+  /** Creates a pool whose queue is bounded as in {@link FairShareTable#tryAddRequestItem}. */
   public FairExecutor(String threadName, int threadCount, int queueCapacity) {
     this.queueCapacity = queueCapacity;
     threads = BoundedExecutors.create(threadName, threadCount, Integer.MAX_VALUE);
@@ -23,7 +23,7 @@ public final class FairExecutor implements AutoCloseable {
     return task -> {
       // The wrapper makes two submissions of one task distinct items.
       if (threads.isShutdown()
-          || !tasks.tryAddItem(client, new FutureTask<>(task, true), queueCapacity)) {
+          || !tasks.tryAddRequestItem(client, new FutureTask<>(task, true), queueCapacity)) {
         throw new RejectedExecutionException(
             "the pool is closed, or its queue of " + queueCapacity + " tasks is full");
       }

@@ -51,6 +51,19 @@ public final class FairShareTable<T> {
     return hasRoom;
   }
 
+  /**
+   * Like {@link #tryAddItem}, but always admits a network that holds nothing. Only for the items of
+   * requests with a permit, whose limit then bounds the table.
+   */
+  public synchronized boolean tryAddRequestItem(ClientId client, T item, int capacity) {
+    return tryAddItem(client, item, containsNetwork(client) ? capacity : Integer.MAX_VALUE);
+  }
+
+  /** Tells whether the network of {@code client} holds an item. */
+  public synchronized boolean containsNetwork(ClientId client) {
+    return root.countChildItems(client.groups().getFirst()) > 0;
+  }
+
   /** Returns whether the table contained {@code item}. */
   public synchronized boolean removeItem(T item) {
     Group group = clientsByItem.remove(item);

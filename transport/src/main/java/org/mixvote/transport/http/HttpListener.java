@@ -170,9 +170,9 @@ public final class HttpListener {
   }
 
   private Future<HttpServer> startServer(SocketAddress address, ListenerLimits limits) {
-    router.getLimits().stream()
-        .filter(RequestLimit::hasQueue)
-        .forEach(limit -> vertx.setPeriodic(QUEUE_POLL_INTERVAL_MILLIS, _ -> limit.serveQueue()));
+    List<RequestLimit> requestLimits = router.getLimits();
+    vertx.setPeriodic(
+        QUEUE_POLL_INTERVAL_MILLIS, _ -> requestLimits.forEach(RequestLimit::serveQueue));
     vertx.setPeriodic(
         limits.transferTimeout().dividedBy(10).toMillis(),
         _ -> transferMonitor.abortExpiredTransfers());

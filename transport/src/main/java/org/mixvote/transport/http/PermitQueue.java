@@ -12,8 +12,6 @@ import org.mixvote.transport.admission.ClientId;
 
 /** The requests that wait for a permit of one {@link RequestLimit}, by network. Not thread-safe. */
 final class PermitQueue {
-  private static final int MAXIMUM_NETWORK_COUNT = 512;
-  private static final int MAXIMUM_COUNT_PER_NETWORK = 16;
 
   /** Leaves the handler and the transfer half of a client's request timeout. */
   private static final Duration TIMEOUT = Duration.ofSeconds(15);
@@ -22,18 +20,25 @@ final class PermitQueue {
 
   private final SequencedMap<String, Deque<Waiter>> waitersByNetwork = new LinkedHashMap<>();
 
+  private final int maximumNetworkCount;
+  private final int maximumCountPerNetwork;
+
+  PermitQueue(int maximumNetworkCount, int maximumCountPerNetwork) {
+    this.maximumNetworkCount = maximumNetworkCount;
+    this.maximumCountPerNetwork = maximumCountPerNetwork;
+  }
+
   boolean isEmpty() {
     return waitersByNetwork.isEmpty();
   }
 
   boolean tryAddWaiter(ServerExchange exchange, CompletableFuture<Void> permit) {
     String network = getNetwork(exchange.getClient());
-    if (waitersByNetwork.size() >= MAXIMUM_NETWORK_COUNT
-        && !waitersByNetwork.containsKey(network)) {
+    if (waitersByNetwork.size() >= maximumNetworkCount && !waitersByNetwork.containsKey(network)) {
       return false;
     }
     Deque<Waiter> waiters = waitersByNetwork.computeIfAbsent(network, _ -> new ArrayDeque<>());
-    return waiters.size() < MAXIMUM_COUNT_PER_NETWORK
+    return waiters.size() < maximumCountPerNetwork
         && waiters.add(new Waiter(exchange, permit, System.nanoTime()));
   }
 
@@ -45,6 +50,12 @@ final class PermitQueue {
   /** Offers a permit to each network in order. One that takes it moves to the end. */
   void offerPermits(Predicate<ServerExchange> admission) {
     List.copyOf(waitersByNetwork.keySet()).forEach(network -> offerPermit(network, admission));
+  }
+
+  void offerPermitToFirstNetwork(Predicate<ServerExchange> admission) {
+    if (!isEmpty()) {
+      offerPermit(waitersByNetwork.firstEntry().getKey(), admission);
+    }
   }
 
   void failExpiredWaiters(Throwable failure) {

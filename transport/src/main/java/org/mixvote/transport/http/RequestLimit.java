@@ -26,10 +26,14 @@ public final class RequestLimit {
   private final FairShareTable<ServerExchange> holders = new FairShareTable<>();
   private final FairShareTable<ServerExchange> revocableHolders = new FairShareTable<>();
   private final LongAdder refusedCount = new LongAdder();
-  private final PermitQueue queue = new PermitQueue();
+
   private final Map<ServerExchange, Long> turnStartNanosByHolder = new HashMap<>();
   private final Map<ServerExchange, Long> endNanosByIdleHolder = new HashMap<>();
   private boolean hasQueue;
+
+  /** Until {@link #enableQueue}, only a network without any permit waits, with one request. */
+  private PermitQueue queue =
+      new PermitQueue(/* maximumNetworkCount= */ 4096, /* maximumCountPerNetwork= */ 1);
 
   /** Creates a limit that does not distinguish clients. */
   public RequestLimit(String name, int maximumCount) {
@@ -63,24 +67,22 @@ public final class RequestLimit {
   }
 
   /**
-   * Makes the requests that find no permit wait for one, and returns this limit. Networks take
+   * Makes all requests that find no permit wait for one, and returns this limit. Networks take
    * turns, so those that hold every permit only delay the others. For routes without a request
    * body.
    */
   public synchronized RequestLimit enableQueue() {
     hasQueue = true;
+    queue = new PermitQueue(/* maximumNetworkCount= */ 512, /* maximumCountPerNetwork= */ 16);
     return this;
   }
 
-  synchronized boolean hasQueue() {
-    return hasQueue;
-  }
-
   /**
-   * Returns nothing if the exchange has its permit, or a future if it must wait in the queue.
-   * Throws an error with status 503 otherwise.
+   * Returns nothing if the exchange has its permit, or a future if it must wait in the queue and
+   * {@code mayWait} is set. Throws an error with status 503 otherwise.
    */
-  synchronized Optional<CompletableFuture<Void>> acquirePermit(ServerExchange exchange) {
+  synchronized Optional<CompletableFuture<Void>> acquirePermit(
+      ServerExchange exchange, boolean mayWait) {
     if (hasQueue && tryContinueTurn(exchange)) {
       return Optional.empty();
     }
@@ -91,7 +93,8 @@ public final class RequestLimit {
       return Optional.empty();
     }
     CompletableFuture<Void> permit = new CompletableFuture<>();
-    if (!hasQueue || !queue.tryAddWaiter(exchange, permit)) {
+    boolean isEligible = mayWait && (hasQueue || !holders.containsNetwork(exchange.getClient()));
+    if (!isEligible || !queue.tryAddWaiter(exchange, permit)) {
       throw createRefusal();
     }
     return Optional.of(permit);
@@ -101,7 +104,7 @@ public final class RequestLimit {
    * Gives waiting requests the permits that are free or revocable, and refuses the overdue ones.
    */
   synchronized void serveQueue() {
-    if (hasQueue) {
+    if (hasQueue || !queue.isEmpty()) {
       long nowNanos = System.nanoTime();
       Map.copyOf(endNanosByIdleHolder).entrySet().stream()
           .filter(idle -> nowNanos - idle.getValue() > IDLE_TURN_DURATION.toNanos())
@@ -132,7 +135,11 @@ public final class RequestLimit {
     } else {
       removeHolder(exchange);
     }
-    serveQueue();
+    if (hasQueue) {
+      serveQueue();
+    } else {
+      queue.offerPermitToFirstNetwork(waiter -> tryAddHolder(waiter, /* mayDisplace= */ false));
+    }
   }
 
   void countRefusal() {

@@ -95,7 +95,7 @@ final class ServerExchange {
       long declaredByteCount = getDeclaredByteCount();
       requireBodyWithinLimit(route, declaredByteCount);
       if (route.maximumBodyByteCount() > SMALL_BODY_BYTE_COUNT) {
-        var _ = acquirePermit(route.limit());
+        var _ = acquirePermit(route.limit(), /* mayWait= */ false);
       }
       body = Buffer.buffer((int) declaredByteCount);
     } catch (HttpStatusException exception) {
@@ -208,7 +208,7 @@ final class ServerExchange {
     try {
       Request handlerRequest = new Request(request, client, pathParameters, bodyBytes);
       CompletableFuture<Response> response =
-          acquirePermit(route.limit())
+          acquirePermit(route.limit(), /* mayWait= */ true)
               .map(
                   permit ->
                       permit
@@ -264,11 +264,11 @@ final class ServerExchange {
   }
 
   /** Returns a future if the exchange must wait for its permit. */
-  private Optional<CompletableFuture<Void>> acquirePermit(RequestLimit limit) {
+  private Optional<CompletableFuture<Void>> acquirePermit(RequestLimit limit, boolean mayWait) {
     if (permitSource != null) {
       return Optional.empty();
     }
-    Optional<CompletableFuture<Void>> permit = limit.acquirePermit(this);
+    Optional<CompletableFuture<Void>> permit = limit.acquirePermit(this, mayWait);
     permitSource = limit;
     return permit;
   }

@@ -76,6 +76,16 @@ class FairShareTest {
   }
 
   @Test
+  void fullQueueAdmitsOneRequestOfANetworkThatHoldsNothing() {
+    for (int item = 0; item < 4096; item++) {
+      table.tryAddRequestItem(ClientId.ofName("network " + item / 16), item, 64);
+    }
+
+    assertThat(table.tryAddRequestItem(parseClient("198.51.100.1"), -1, 64)).isTrue();
+    assertThat(table.tryAddRequestItem(parseClient("198.51.100.2"), -2, 64)).isFalse();
+  }
+
+  @Test
   void idleTimeoutIsShortOnlyWhileTheListenerIsMoreThanHalfFull() {
     ConnectionTable connections =
         new ConnectionTable(new ConnectionLimits(4, 4, 4, Duration.ofSeconds(40)));

@@ -24,7 +24,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.condition.EnabledOnOs;
 import org.junit.jupiter.api.condition.OS;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 @EnabledOnOs(value = OS.LINUX, disabledReason = "other systems have one loopback address")
 @Timeout(120)
@@ -105,7 +104,6 @@ class PublicRequestTest {
   }
 
   @Test
-  @ExpectedToFail("a table without a queue refuses every network once its reserve is full")
   void networksThatHoldTheReserveTooLeaveRoomForAnother() throws Exception {
     server.router.addGet("/lookup", new RequestLimit("lookup", 2, 1), _ -> server.suspendRequest());
     server.startListener(new HttpServerOptions());
