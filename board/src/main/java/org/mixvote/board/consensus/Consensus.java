@@ -41,6 +41,9 @@ public final class Consensus {
   private long proposalArrivalMillis;
   private long lastTransferMillis;
 
+  /** The proposals that this replica has refused at this height, since its timer last expired. */
+  private int refusalCount;
+
   /** The preverifier's busy time at the start of this round. */
   private long roundBusyMillis;
 
@@ -90,6 +93,7 @@ public final class Consensus {
     pacer.onHeightDecided();
     messages = new InstanceMessages(context, ledger);
     voter = new Voter(context, ledger, messages, VoteRecord.ofHeight(ledger.getHeight()));
+    refusalCount = 0;
     refusedRound = VoteStatement.NO_ROUND;
     receivedRound = VoteStatement.NO_ROUND;
     futureMessages.moveMessages(ledger.getHeight(), messages);
@@ -206,6 +210,7 @@ public final class Consensus {
             : Optional.of(Refusal.INVALID_ENTRY);
     if (refusal.isPresent()) {
       refusedRound = round;
+      refusalCount++;
       context.getHost().onProposalRefused(proposal.get(), refusal.get());
     } else {
       voter.castPrepare(proposal.get().block());
@@ -227,8 +232,9 @@ public final class Consensus {
     if (round > getActiveRound()) {
       return;
     }
+    // The limit keeps rounds from racing while every proposal is refused.
     boolean hasRefusedEarlyRound =
-        refusedRound == round && round <= context.getIdentity().getFaultCount();
+        refusedRound == round && refusalCount <= context.getIdentity().getWeakQuorumSize();
     // Replicas that start together learn only a moment later that the leader votes too.
     boolean isStarting =
         context.getNowMillis() - firstStepMillis < context.getTimeouts().roundTimeoutMillis();
@@ -242,9 +248,10 @@ public final class Consensus {
             .map(proposal -> context.estimateTransferMillis(proposal.block()))
             .orElse(0L);
     long workMillis = lastTransferMillis + transferMillis + getVerificationMillis();
-    if (timer.pollExpiry(round, ledger.getLeaderIndex(round), workMillis)
-        || hasRefusedEarlyRound
-        || isLeaderAbsent) {
+    if (timer.pollExpiry(round, ledger.getLeaderIndex(round), workMillis)) {
+      refusalCount = 0;
+      changeRound(round + 1);
+    } else if (hasRefusedEarlyRound || isLeaderAbsent) {
       changeRound(round + 1);
     }
   }
