@@ -28,6 +28,7 @@ import org.mixvote.rehearsal.control.Deployment;
 import org.mixvote.rehearsal.control.PollControl;
 import org.mixvote.rehearsal.control.PrecomputationCheck;
 import org.mixvote.rehearsal.control.Progress;
+import org.mixvote.rehearsal.control.StallTimeouts;
 import org.mixvote.rehearsal.load.History;
 import org.mixvote.rehearsal.load.LoadGenerator;
 import org.mixvote.rehearsal.load.LoadResults;
@@ -81,15 +82,24 @@ public final class ElectionDay implements AutoCloseable {
   /** Creates the clients; any step fails once nothing has changed for {@code stallTimeout}. */
   public ElectionDay(
       Deployment deployment, ClusterDirectory directory, Duration stallTimeout, Progress progress) {
+    this(deployment, directory, StallTimeouts.createUniform(stallTimeout), progress);
+  }
+
+  /** Creates the clients, with a stall timeout that depends on the election's phase. */
+  public ElectionDay(
+      Deployment deployment,
+      ClusterDirectory directory,
+      StallTimeouts stallTimeouts,
+      Progress progress) {
     this.deployment = deployment;
     this.directory = directory;
-    this.stallTimeout = stallTimeout;
+    this.stallTimeout = stallTimeouts.base();
     this.progress = progress;
     manifest = deployment.getElection().manifest();
     List<URI> urls = deployment.getAddresses().getPublicUrls();
     client = VoterClient.connect(vertx, manifest, urls);
     board = BoardConnection.connectPublic(vertx, manifest, urls);
-    monitor = new BoardMonitor(vertx, urls, stallTimeout, progress);
+    monitor = new BoardMonitor(vertx, urls, stallTimeouts, progress);
     polls =
         new PollControl(
             deployment.getElection(), entry -> board.submitEntry(entry, stallTimeout), monitor);

@@ -28,6 +28,7 @@ import org.mixvote.rehearsal.cluster.NodeLauncher;
 import org.mixvote.rehearsal.control.BoardMonitor;
 import org.mixvote.rehearsal.control.PollControl;
 import org.mixvote.rehearsal.control.Progress;
+import org.mixvote.rehearsal.control.StallTimeouts;
 import org.mixvote.rehearsal.setup.RehearsalElection;
 import org.mixvote.rehearsal.workload.WorkloadElection;
 import org.mixvote.rehearsal.workload.WorkloadElection.WorkloadQuestion;
@@ -247,6 +248,6 @@ public final class CastingBenchmark implements AutoCloseable {
   }
 
   private BoardMonitor createMonitor(List<URI> urls) {
-    return new BoardMonitor(vertx, urls, STALL_TIMEOUT, progress);
+    return new BoardMonitor(vertx, urls, StallTimeouts.createUniform(STALL_TIMEOUT), progress);
   }
 }

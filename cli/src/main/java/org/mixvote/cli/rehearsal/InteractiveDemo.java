@@ -84,7 +84,11 @@ final class InteractiveDemo {
       progress.reportStep("watch the election at " + url + "#page=watch");
       options.startLocalNodes(deployment, sizing, progress);
       try (ElectionDay day =
-          new ElectionDay(deployment, directory, options.getStallTimeout(sizing), progress)) {
+          new ElectionDay(
+              deployment,
+              directory,
+              options.getStallTimeout(sizing, election.manifest()),
+              progress)) {
         AuditSummary audit =
             AuditSummary.from(
                 day.runPolls(

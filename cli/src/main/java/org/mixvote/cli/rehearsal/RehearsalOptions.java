@@ -24,6 +24,7 @@ import org.mixvote.rehearsal.cluster.LocalDeployment;
 import org.mixvote.rehearsal.cluster.RemoteDeployment;
 import org.mixvote.rehearsal.control.Deployment;
 import org.mixvote.rehearsal.control.Progress;
+import org.mixvote.rehearsal.control.StallTimeouts;
 import org.mixvote.rehearsal.control.StatusText;
 import org.mixvote.rehearsal.setup.RehearsalElection;
 import org.mixvote.rehearsal.workload.Workload;
@@ -87,7 +88,7 @@ final class RehearsalOptions {
                 ? sizing.computeCascadeSettings()
                 : CascadeSettings.createDefault(sizing.rollSize()));
     progress.reportStep("election id " + election.manifest().getElectionId());
-    Duration stallTimeout = getStallTimeout(sizing);
+    StallTimeouts stallTimeout = getStallTimeout(sizing, election.manifest());
     RehearsalReport report;
     if (addresses == null) {
       try (LocalDeployment deployment = createDeployment(election, directory, sizing, progress)) {
@@ -120,7 +121,7 @@ final class RehearsalOptions {
       Deployment deployment,
       Workload workload,
       ClusterDirectory directory,
-      Duration stallTimeout,
+      StallTimeouts stallTimeout,
       Progress progress)
       throws IOException, InterruptedException {
     try (ElectionDay day = new ElectionDay(deployment, directory, stallTimeout, progress)) {
@@ -136,10 +137,10 @@ final class RehearsalOptions {
     return sizing;
   }
 
-  Duration getStallTimeout(ClusterSizing sizing) {
+  StallTimeouts getStallTimeout(ClusterSizing sizing, Manifest manifest) {
     return stallTimeoutSeconds == null
-        ? sizing.computeStallTimeout()
-        : Duration.ofSeconds(stallTimeoutSeconds);
+        ? StallTimeouts.createDefault(sizing.computeStallTimeout(), manifest)
+        : StallTimeouts.createUniform(Duration.ofSeconds(stallTimeoutSeconds));
   }
 
   static LocalDeployment createDeployment(

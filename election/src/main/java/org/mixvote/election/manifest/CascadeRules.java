@@ -21,6 +21,9 @@ public record CascadeRules(
     boolean expiresByTick,
     boolean isGraceShared,
     boolean allowsWaivers) {
+  /** As a multiple of the first and second turn together. */
+  private static final int EXTENSION_BUDGET_FACTOR = 32;
+
   static CascadeRules ofFirstVersion(Timeouts timeouts, int faultCount) {
     long turnMs =
         timeouts.leaseBaseMs()
@@ -53,6 +56,11 @@ public record CascadeRules(
         /* expiresByTick= */ false,
         /* isGraceShared= */ false,
         /* allowsWaivers= */ true);
+  }
+
+  /** Returns how long replicas wait in all, beyond its turns and grace, for a running mixer. */
+  public long computeExtensionBudgetMs() {
+    return EXTENSION_BUDGET_FACTOR * (firstTurnMs + secondTurnMs);
   }
 
   /** Returns the duration of {@code turn}, from 1. A waiver adds the first turn to the second. */

@@ -31,16 +31,16 @@ public final class BoardMonitor {
   private static final Duration REQUEST_TIMEOUT = Duration.ofSeconds(10);
 
   private final List<HttpEndpoint> endpoints;
-  private final Duration stallTimeout;
+  private final StallTimeouts stallTimeouts;
   private final Progress progress;
   private final Map<Integer, ElectionStatus> statusesByReplica = new ConcurrentHashMap<>();
   private final Set<Integer> pendingReplicas = ConcurrentHashMap.newKeySet();
   private final AtomicInteger pollCount = new AtomicInteger();
 
   /** Creates a monitor whose connections close with {@code vertx}. */
-  public BoardMonitor(Vertx vertx, List<URI> urls, Duration stallTimeout, Progress progress) {
+  public BoardMonitor(Vertx vertx, List<URI> urls, StallTimeouts stallTimeouts, Progress progress) {
     endpoints = urls.stream().map(url -> HttpEndpoint.open(vertx, url)).toList();
-    this.stallTimeout = stallTimeout;
+    this.stallTimeouts = stallTimeouts;
     this.progress = progress;
   }
 
@@ -64,6 +64,10 @@ public final class BoardMonitor {
       if (pending.isEmpty()) {
         return status.orElseThrow();
       }
+      Duration stallTimeout =
+          status
+              .map(newest -> stallTimeouts.getTimeout(newest.phase()))
+              .orElse(stallTimeouts.base());
       if (!pending.get().equals(previousDescription)) {
         previousDescription = pending.get();
         lastChangeNanos = System.nanoTime();

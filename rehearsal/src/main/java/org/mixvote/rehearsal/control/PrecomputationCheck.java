@@ -11,6 +11,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import org.mixvote.client.status.ElectionStatus;
+import org.mixvote.client.status.Health;
 import org.mixvote.election.json.Json;
 import org.mixvote.election.participant.Address;
 import org.mixvote.election.participant.TrusteeId;
@@ -49,7 +50,8 @@ public final class PrecomputationCheck {
         status.trustees().stream()
             .filter(trustee -> !DECIDED_COMMITMENTS.contains(trustee.commitment()))
             .map(trustee -> trustee.node().toTrustee())
-            .filter(deployment::isRunning)
+            .filter(
+                trustee -> deployment.isRunning(trustee) && !isAbsentRemoteNode(trustee, status))
             .toList();
     if (!uncommitted.isEmpty()) {
       return Optional.of(
@@ -69,6 +71,21 @@ public final class PrecomputationCheck {
       }
     }
     return Optional.empty();
+  }
+
+  /** Only the replicas' probes tell whether a node on another machine runs. */
+  private boolean isAbsentRemoteNode(TrusteeId trustee, ElectionStatus status) {
+    return deployment.getAddresses().findAdminAddress(trustee).isEmpty()
+        && isAbsentNode(trustee, status.health());
+  }
+
+  static boolean isAbsentNode(TrusteeId trustee, Health report) {
+    return report.nodes().stream()
+        .anyMatch(
+            health ->
+                health.node().toTrustee().equals(trustee)
+                    && health.missedCeremony()
+                    && health.state() != Health.State.READY);
   }
 
   private Optional<String> describeLocalWork(TrusteeId trustee, long acceptedCount) {

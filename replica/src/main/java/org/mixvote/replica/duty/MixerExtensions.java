@@ -26,9 +26,6 @@ import org.slf4j.LoggerFactory;
 public final class MixerExtensions {
   private static final Logger LOGGER = LoggerFactory.getLogger(MixerExtensions.class);
 
-  /** The budget, as a multiple of the first and second turn together. */
-  private static final int BUDGET_FACTOR = 32;
-
   private final Manifest manifest;
   private final CascadeRules rules;
   private final LongSupplier clockMs;
@@ -88,7 +85,7 @@ public final class MixerExtensions {
     if (heartbeatTimeMs == null || timeMs - heartbeatTimeMs >= heartbeatTimeoutMs) {
       return false;
     }
-    long budgetMs = BUDGET_FACTOR * (rules.firstTurnMs() + rules.secondTurnMs());
+    long budgetMs = rules.computeExtensionBudgetMs();
     Extension previous = extensions.get(mixer);
     long usedMs = 0;
     if (previous == null) {
