@@ -2,6 +2,7 @@ package org.mixvote.replica.duty;
 
 import java.util.HashMap;
 import java.util.Map;
+import java.util.OptionalLong;
 import java.util.function.LongSupplier;
 import org.mixvote.election.manifest.CascadeRules;
 import org.mixvote.election.manifest.CascadeSettings;
@@ -29,8 +30,12 @@ public final class MixerExtensions {
   private final Manifest manifest;
   private final CascadeRules rules;
   private final LongSupplier clockMs;
-  private final Map<TrusteeId, Long> heartbeatTimesMs = new HashMap<>();
+  private final Map<TrusteeId, Heartbeat> heartbeats = new HashMap<>();
   private final Map<TrusteeId, Extension> extensions = new HashMap<>();
+  private OptionalLong viewTimeMs = OptionalLong.empty();
+
+  /** With {@code isRenewed}, {@code timeMs} is the end of an outage after the last heartbeat. */
+  private record Heartbeat(long timeMs, boolean isRenewed) {}
 
   private record Extension(long usedMs, long updateTimeMs) {}
 
@@ -43,8 +48,15 @@ public final class MixerExtensions {
 
   synchronized void recordHeartbeat(TrusteeId sender) {
     if (sender.isMixer()) {
-      heartbeatTimesMs.put(sender, clockMs.getAsLong());
+      heartbeats.put(sender, new Heartbeat(clockMs.getAsLong(), /* isRenewed= */ false));
     }
+  }
+
+  /** Must be called for each new certified view, since a gap between them means an outage. */
+  synchronized void recordView() {
+    long timeMs = clockMs.getAsLong();
+    heartbeats.replaceAll((_, heartbeat) -> renewAfterOutage(heartbeat, timeMs));
+    viewTimeMs = OptionalLong.of(timeMs);
   }
 
   /** Extends {@code lease}, whose turn has elapsed, until the next call. False if it is overdue. */
@@ -79,10 +91,25 @@ public final class MixerExtensions {
     return !isExtended;
   }
 
+  /**
+   * An outage may also have kept heartbeats out, so it renews those that were recent at its start.
+   * As in {@link TurnTimer}, a gap that f leaders can cause does so only once.
+   */
+  private Heartbeat renewAfterOutage(Heartbeat heartbeat, long timeMs) {
+    long startTimeMs = viewTimeMs.orElse(timeMs);
+    int faultCount = heartbeat.isRenewed() ? manifest.getLogIdentity().getFaultCount() : 0;
+    boolean isOutage = timeMs - startTimeMs > manifest.getTimeouts().computeBlockGapMs(faultCount);
+    boolean wasRecent =
+        startTimeMs - heartbeat.timeMs()
+            < Math.max(rules.graceMs(), rules.firstTurnMs() + rules.secondTurnMs());
+    return isOutage && wasRecent ? new Heartbeat(timeMs, /* isRenewed= */ true) : heartbeat;
+  }
+
   private synchronized boolean tryExtendWait(TrusteeId mixer, long heartbeatTimeoutMs) {
     long timeMs = clockMs.getAsLong();
-    Long heartbeatTimeMs = heartbeatTimesMs.get(mixer);
-    if (heartbeatTimeMs == null || timeMs - heartbeatTimeMs >= heartbeatTimeoutMs) {
+    Heartbeat heartbeat = heartbeats.get(mixer);
+    if (heartbeat == null
+        || timeMs - renewAfterOutage(heartbeat, timeMs).timeMs() >= heartbeatTimeoutMs) {
       return false;
     }
     long budgetMs = rules.computeExtensionBudgetMs();

@@ -31,6 +31,7 @@ final class OverdueDuty implements Duty {
 
   @Override
   public void handleSnapshot(ElectionSnapshot snapshot) throws InterruptedException {
+    extensions.recordView();
     Optional<Lease> lease = snapshot.cascade().flatMap(Cascade::getLease);
     if (lease.isEmpty() || snapshot.manifest().getRules().cascade().expiresByTick()) {
       return;

@@ -41,6 +41,7 @@ class MixerExtensionsTest {
   private ElectionDriver driver;
   private MixerExtensions extensions;
   private long timeMs;
+  private int replicaCount = 1;
 
   @Test
   void firstTurnEndsOneTurnAfterTheLastHeartbeatAndTheLastTurnOneGraceAfterIt() {
@@ -115,6 +116,27 @@ class MixerExtensionsTest {
   }
 
   @Test
+  void outageOfTheBoardRenewsARecentHeartbeat() {
+    awaitAbsentMixer();
+
+    for (int count = 0; count < 2; count++) {
+      timeMs += GRACE_MS + 5000;
+      assertThat(mayReplaceMixers()).as("before the view is recorded").isFalse();
+      extensions.recordView();
+    }
+
+    assertThat(measureWaitMs(VIEW_INTERVAL_MS)).isEqualTo(GRACE_MS);
+  }
+
+  @Test
+  void stallingLeadersRenewAHeartbeatOnlyOnce() {
+    replicaCount = 7;
+    awaitAbsentMixer();
+
+    assertThat(measureWaitMs(10_000)).isEqualTo(10_000 + GRACE_MS);
+  }
+
+  @Test
   void mixerProcessIsAwaitedFromItsStartWithoutAnyViewOfTheLog(@TempDir Path directory)
       throws Exception {
     long graceMs = 1000;
@@ -161,7 +183,7 @@ class MixerExtensionsTest {
   private void closePolls(CascadeSettings settings, long graceMs) {
     election =
         new TestElection(
-            1,
+            replicaCount,
             MIXERS.size(),
             1,
             builder ->
@@ -183,6 +205,23 @@ class MixerExtensionsTest {
     extensions.recordHeartbeat(SLOW_MIXER);
     while (timeMs - startTimeMs < BUDGET_MS && isExtended.getAsBoolean()) {
       timeMs += VIEW_INTERVAL_MS;
+    }
+    return timeMs - startTimeMs;
+  }
+
+  private void awaitAbsentMixer() {
+    runOtherMixers(CascadeSettings.BASE, GRACE_MS);
+    driver.advanceUptime(GRACE_MS);
+    extensions.recordHeartbeat(SLOW_MIXER);
+    extensions.recordView();
+  }
+
+  /** Returns the time until the mixer may be replaced, with a view every {@code intervalMs}. */
+  private long measureWaitMs(long intervalMs) {
+    long startTimeMs = timeMs;
+    while (!mayReplaceMixers()) {
+      timeMs += intervalMs;
+      extensions.recordView();
     }
     return timeMs - startTimeMs;
   }
