@@ -9,6 +9,7 @@ posted `Ready`, and the list was sealed without that mixer.
 
 **Fix.** A gap between views renews the heartbeats that were recent at its start, by the rule that restarts a turn. Subtracting the gap would not be enough, since
 a mixer's connections need time to recover. Renewing after every short gap would let slow leaders spend each dead mixer's whole budget.
+In the tester's case on processes, all four mixers then shuffled.
 
 **Cost.** A mixer that dies around an outage is awaited for one more heartbeat timeout.
 

@@ -19,6 +19,9 @@ checkpoint, which a reader awaits from every source, keeps its fixed timeout, an
 | Progress of the request alone | Built first. All five mixers shuffled, 264 s from close to tally, but requests for the log still timed out, presumably behind chunks on the same connection |
 | Progress of any response from that server | Chosen |
 
+Over 400 kbit/s, the previous release's `archive` failed after 37 s from one static mirror and after 135 s from seven. With the fix it had copied 17 and 14 MB
+of 23 when the runs were stopped after 420 s.
+
 **Cost.** A source that alone has a file can take 5.5 minutes for an attempt instead of 30 s. A slow reader can keep a permit that long unless another
 client needs it. A reader needs a few round trips to reach its full read-ahead. The relay keeps its fixed timeouts, since the replicas replace it.
 
