@@ -13,7 +13,9 @@ import org.mixvote.cli.Terminals;
 /** The source of a voter's lines: a terminal, or standard input. */
 interface LineInput {
   static LineInput openSystemInput() {
-    return Terminals.findTerminal().<LineInput>map(Terminal::new).orElseGet(StandardInput::new);
+    return Terminals.findTerminal()
+        .<LineInput>map(Terminal::new)
+        .orElseGet(() -> RedirectedTerminal.wrapInput(new StandardInput()));
   }
 
   /** Tells whether a person can answer a further prompt. */
@@ -49,7 +51,6 @@ interface LineInput {
 
     @Override
     public @Nullable String readLine(String prompt, boolean isSecret) throws IOException {
-      // The JDK offers no console once standard output is redirected, even if a person is typing.
       System.err.println(prompt + ":");
       return reader.readLine();
     }
