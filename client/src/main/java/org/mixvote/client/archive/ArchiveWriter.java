@@ -123,6 +123,7 @@ public final class ArchiveWriter {
       // A conflicting or longer copy must not be overwritten: it may be the only evidence.
       log.requirePrefix(earlier.get());
     }
+    requireNoLaterBundle(logSize);
     blobs.add(manifest.getRollReference());
     writeTiles(log);
     List<PartialTileFile> partialTiles = listPartialTiles();
@@ -143,6 +144,17 @@ public final class ArchiveWriter {
     }
     ArchiveInventory.verifyFiles(directory, log, checkpoint.toNote(identity), blobs);
     return checkpoint;
+  }
+
+  /** Without its checkpoint file, only its bundles show that the earlier copy is longer. */
+  private void requireNoLaterBundle(long logSize) throws IOException {
+    long index = logSize / Tile.FULL_WIDTH;
+    Tile tile = Tile.of(0, index, (index + 1) * Tile.FULL_WIDTH);
+    if (Files.exists(directory.resolve(tile.getBundlePath()))) {
+      throw new IOException(
+          "the archive directory %s holds part of a longer log than the sources' %s entries; give a source with at least %s, or another directory"
+              .formatted(directory, logSize, tile.getEndIndex()));
+    }
   }
 
   private void writeTiles(TiledLog log) throws IOException {

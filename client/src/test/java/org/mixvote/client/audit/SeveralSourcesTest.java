@@ -222,6 +222,20 @@ class SeveralSourcesTest {
     assertThat(manifestFile).hasContent("another program's");
   }
 
+  @Test
+  void shorterSourceLeavesAnIncompleteLongerArchiveResumable(@TempDir Path download)
+      throws IOException {
+    BoardSource longer = BoardSource.openDirectory(root.resolve("longer"));
+    BoardSource shorter = BoardSource.openDirectory(root.resolve("finished"));
+    ArchiveWriter.writeArchive(longer, ELECTION_ID, download);
+    Files.delete(download.resolve(BoardPaths.CHECKPOINT));
+
+    assertThatThrownBy(() -> ArchiveWriter.writeArchive(shorter, ELECTION_ID, download))
+        .hasMessageContaining("holds part of a longer log");
+    assertThat(download.resolve(BoardPaths.CHECKPOINT)).doesNotExist();
+    assertThat(ArchiveWriter.writeArchive(longer, ELECTION_ID, download).getSize()).isEqualTo(800);
+  }
+
   private static void writeArchive(SampleElection run, int logSize, String name) {
     while (run.driver.getLog().size() < logSize) {
       run.driver.advanceUptime(1);
