@@ -114,6 +114,22 @@ export function registerSessionTests(testSite: SiteTest): void {
     assert.equal(await page.locator("html").getAttribute("lang"), "en");
   });
 
+  testSite("a repeated tap on the idle warning does not reach the review", async (page, site) => {
+    await page.clock.install();
+    await prepareBallot(page, site.getVoter(1));
+    await page.clock.pauseAt((await page.evaluate(() => Date.now())) + 490_000);
+    await page.clock.runFor(2000);
+    const { x, y } = (await page.locator(".idle-warning button").boundingBox())!;
+    await page.touchscreen.tap(x + 20, y + 20);
+    await page.locator(".idle-warning").waitFor({ state: "detached" });
+    const isCovered = await page.evaluate(
+      (point) => document.elementFromPoint(point.x, point.y)!.matches("body > div:not(#root)"),
+      { x: x + 25, y: y + 25 },
+    );
+    assert.ok(isCovered, "a second tap would reach the screen");
+    await page.clock.resume();
+  });
+
   testSite("a repeated tap does nothing on the next screen", async (page, site) => {
     await page.setViewportSize({ width: 390, height: 720 });
     await page.clock.install({ time: 0 });

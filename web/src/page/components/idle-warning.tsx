@@ -1,6 +1,7 @@
 import { useLayoutEffect } from "preact/hooks";
 import { getText } from "../text";
 import type { Voter } from "../voter/use-voter";
+import { blockRepeatedTap } from "./repeated-tap";
 import { useClock } from "./use-clock";
 
 const WARNING_DURATION_MS = 2 * 60_000;
@@ -15,9 +16,12 @@ export function IdleWarning({ voter, hasData }: { voter: Voter; hasData: boolean
       addEventListener(type, () => voter.dispatchEvent({ type: "input" }), options);
     return () => controller.abort();
   }, []);
+  const isShown = hasData && remainingMs <= WARNING_DURATION_MS;
+  // The warning covers other controls, and the first tap removes it.
+  useLayoutEffect(() => (isShown ? blockRepeatedTap : undefined), [isShown]);
   return (
     <div role="alert">
-      {hasData && remainingMs <= WARNING_DURATION_MS && (
+      {isShown && (
         <div class="notice warning idle-warning">
           <p>{getText("idle")}</p>
           <button>{getText("continue")}</button>
