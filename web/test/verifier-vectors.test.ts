@@ -1,6 +1,8 @@
 import assert from "node:assert/strict";
 import { test } from "node:test";
-import vectors from "../../docs/specification/vectors.json";
+import version2 from "../../docs/specification/vectors-2.json";
+import version3 from "../../docs/specification/vectors-3.json";
+import version1 from "../../docs/specification/vectors.json";
 import { computeHash, concatBytes, hex } from "../src/protocol/encoding";
 import { encodePoint, encodeScalar, GENERATOR } from "../src/protocol/group";
 import { hashLeaf } from "../src/protocol/merkle";
@@ -18,52 +20,62 @@ import {
 import { ElectionState } from "../src/verifier/state/election-state";
 import { verifyFiles } from "./verifier/samples";
 
-const values: Record<string, string> = vectors.values;
-const files = new Map(
-  Object.entries(vectors.files).map(([path, text]) => [path, hex.decode(text)]),
-);
-const election = verifyManifest(files.get("manifest.json")!, hex.decode(vectors.election_id));
+for (const [index, vectors] of [version1, version2, version3].entries()) {
+  const version = index + 1;
+  const values: Record<string, string> = vectors.values;
+  const files = new Map(
+    Object.entries(vectors.files).map(([path, text]) => [path, hex.decode(text)]),
+  );
+  const election = verifyManifest(files.get("manifest.json")!, hex.decode(vectors.election_id));
 
-function assertValue(name: string, ...parts: Uint8Array[]): void {
-  assert.equal(hex.encode(concatBytes(...parts)), values[name], name);
+  function assertValue(name: string, ...parts: Uint8Array[]): void {
+    assert.equal(hex.encode(concatBytes(...parts)), values[name], name);
+  }
+
+  test(`verifies the archive of the test vectors, version ${version}`, async () => {
+    const report = await verifyFiles(files, election.id);
+    assert.equal(election.manifest.format_version, version);
+    assert.equal(report.failure, undefined);
+    assert.deepEqual(
+      Object.values(report.tally).map(({ choices, blank }) => [Object.values(choices), blank]),
+      vectors.tally.questions.map(Object.values),
+    );
+  });
+
+  test(`reproduces the vectors of the hash inputs, version ${version}`, () => {
+    for (const [name, tree] of Object.entries({ "the scalar 1": 1n, G: GENERATOR, O: IDENTITY })) {
+      const expectedHash = computeHash(hex.decode(values[`tree of ${name}`]!));
+      assert.equal(hex.encode(hashTree(tree)), hex.encode(expectedHash), name);
+    }
+    const rho = computeRho(election.id);
+    assertValue("rho", rho);
+    assertValue('RO("generators")', queryOracle(rho, "generators"));
+    assertValue("h", ...deriveGenerators(rho, election.manifest.roll.size).map(encodePoint));
+    assertValue("the first 3 of exponents(rho)", ...deriveExponents(rho, 3).map(encodeScalar));
+    assertValue("mixer 0: author", election.committees.mixer.members[0]!.authorHash);
+  });
+
+  test(`reproduces the vectors of the state, version ${version}`, () => {
+    const state = new ElectionState(election, files.get(`blob/${election.manifest.roll.hash}/0`)!);
+    const [, bundle] = [...files].find(([path]) => path.startsWith("tile/entries/"))!;
+    decodeRecords(bundle, (reader) => reader.readBytes(reader.readUint(2))).forEach(
+      (entry, logIndex) =>
+        state.applyEntry(entry, { logIndex, entryHash: hex.encode(hashLeaf(entry)) }),
+    );
+    for (const [role, ceremony] of Object.entries(state.ceremonies)) {
+      const commitments = ceremony.sumCommitments();
+      assertValue(
+        `${role} committee: dealer set hash`,
+        hex.decode(ceremony.computeDealerSetHash()),
+      );
+      assertValue(`${role} committee: public key`, encodePoint(commitments[0]!));
+      assertValue(`${role} 0: verification key`, encodePoint(evaluateCommitments(commitments, 0)));
+    }
+    assertValue("election key", state.electionKey!);
+    assertValue(
+      "input list hash",
+      hex.decode(computeBlobId(state.ballotBox.encodeInputList(), 33)),
+    );
+    assertValue("sealed list hash", hex.decode(state.decryption!.listHash));
+  });
 }
-
-test("verifies the archive of the test vectors", async () => {
-  const report = await verifyFiles(files, election.id);
-  assert.equal(report.failure, undefined);
-  assert.deepEqual(
-    Object.values(report.tally).map(({ choices, blank }) => [Object.values(choices), blank]),
-    vectors.tally.questions.map(Object.values),
-  );
-});
-
-test("reproduces the vectors of the hash inputs", () => {
-  for (const [name, tree] of Object.entries({ "the scalar 1": 1n, G: GENERATOR, O: IDENTITY })) {
-    const expectedHash = computeHash(hex.decode(values[`tree of ${name}`]!));
-    assert.equal(hex.encode(hashTree(tree)), hex.encode(expectedHash), name);
-  }
-  const rho = computeRho(election.id);
-  assertValue("rho", rho);
-  assertValue('RO("generators")', queryOracle(rho, "generators"));
-  assertValue("h", ...deriveGenerators(rho, election.manifest.roll.size).map(encodePoint));
-  assertValue("the first 3 of exponents(rho)", ...deriveExponents(rho, 3).map(encodeScalar));
-  assertValue("mixer 0: author", election.committees.mixer.members[0]!.authorHash);
-});
-
-test("reproduces the vectors of the state", () => {
-  const state = new ElectionState(election, files.get(`blob/${election.manifest.roll.hash}/0`)!);
-  const [, bundle] = [...files].find(([path]) => path.startsWith("tile/entries/"))!;
-  decodeRecords(bundle, (reader) => reader.readBytes(reader.readUint(2))).forEach(
-    (entry, logIndex) =>
-      state.applyEntry(entry, { logIndex, entryHash: hex.encode(hashLeaf(entry)) }),
-  );
-  for (const [role, ceremony] of Object.entries(state.ceremonies)) {
-    const commitments = ceremony.sumCommitments();
-    assertValue(`${role} committee: dealer set hash`, hex.decode(ceremony.computeDealerSetHash()));
-    assertValue(`${role} committee: public key`, encodePoint(commitments[0]!));
-    assertValue(`${role} 0: verification key`, encodePoint(evaluateCommitments(commitments, 0)));
-  }
-  assertValue("election key", state.electionKey!);
-  assertValue("input list hash", hex.decode(computeBlobId(state.ballotBox.encodeInputList(), 33)));
-  assertValue("sealed list hash", hex.decode(state.decryption!.listHash));
-});

@@ -17,10 +17,6 @@ const SHUFFLE_STATUSES = {
   accepted: "accepted",
   rejected: "excluded",
 } as const;
-const READY_REJECTION_CODES: Record<string, string> = {
-  excluded: "unauthorized",
-  "out of attempts": "limit_reached",
-};
 
 /** Commitments, leases, shuffles and the seal. */
 export class Cascade {
@@ -78,7 +74,7 @@ export class Cascade {
     const status = this.getStatus(author);
     requireCheck(
       status === "absent",
-      READY_REJECTION_CODES[status] ?? "duplicate",
+      this.getReadyRejectionCode(entry),
       `${author.name} is ${status}, expected absent`,
     );
     requireCheck(
@@ -105,7 +101,12 @@ export class Cascade {
 
   applyShuffle(entry: TrusteeEntry<"shuffle">): void {
     const { author, inputHash } = entry;
-    requireCheck(!this.shuffles.has(author), "duplicate", `${author.name} has a shuffle`);
+    const isRepeatable = this.isVoidable(author) && entry.attempt >= this.getLeaseAttempt(author);
+    requireCheck(
+      !this.shuffles.has(author),
+      isRepeatable ? "premature" : "duplicate",
+      `${author.name} has a shuffle`,
+    );
     this.requireUnsealed();
     requireCurrentValue("attempt", entry.attempt, this.getLeaseAttempt(author));
     requireCheck(this.lease?.holder === author, "premature", `${author.name} holds no lease`);
@@ -147,7 +148,7 @@ export class Cascade {
     const { entry } = review;
     requireCheck(
       subjectHash === entry.entryHash,
-      "invalid_content",
+      subject === "shuffle" && this.isVoidable(subjectAuthor) ? "premature" : "invalid_content",
       `the judged entry is ${subjectHash}, expected ${entry.entryHash}`,
     );
     review.applyVerdict(verdict);
@@ -207,6 +208,28 @@ export class Cascade {
       this.clock.uptime + this.turns.computeTickExpiryMs(holder, this.ballotCount);
     this.lease = { holder, expiryUptime, overdueAuthors: new Set() };
     this.holders.push(holder);
+  }
+
+  /** For an author that is not absent. The code is permanent only if no later log admits the entry. */
+  private getReadyRejectionCode({ author, attempt }: TrusteeEntry<"ready">): string {
+    const status = this.getStatus(author);
+    if (status === "excluded") return "unauthorized";
+    if (status === "out of attempts") {
+      const { members, shuffleFloor } = author.committee;
+      const acceptedCount = members.filter(
+        (member) => this.getStatus(member) === "accepted",
+      ).length;
+      return attempt > MAXIMUM_ATTEMPT || acceptedCount >= shuffleFloor
+        ? "limit_reached"
+        : "premature";
+    }
+    const mayGetLease = !this.shuffles.has(author) || this.isVoidable(author);
+    return mayGetLease && attempt > this.turns.getAttempt(author) ? "premature" : "duplicate";
+  }
+
+  /** Tells whether the trustee's shuffle follows an undecided one. */
+  private isVoidable(trustee: Trustee): boolean {
+    return this.undecidedShuffles.slice(1).some(({ entry }) => entry.author === trustee);
   }
 
   private decideShuffles(): void {

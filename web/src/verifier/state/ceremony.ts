@@ -62,6 +62,11 @@ export class Ceremony {
 
   applyComplaint({ author, complaint }: TrusteeEntry<"complaint">): void {
     const { dealerIndex } = complaint;
+    requireCheck(
+      dealerIndex < this.committee.members.length,
+      "invalid_content",
+      `there is no ${this.committee.role} ${dealerIndex}`,
+    );
     const deal = this.dealerSet.get(dealerIndex);
     requireCheck(
       deal,

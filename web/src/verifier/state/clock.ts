@@ -1,4 +1,10 @@
-import { requireCheck } from "../../protocol/encoding";
+import { type ByteReader, requireCheck } from "../../protocol/encoding";
+
+export function readTime(reader: ByteReader): bigint {
+  const time = Buffer.from(reader.readBytes(8)).readBigInt64BE();
+  requireCheck(time >= 0n, "encoding", "the time is not below 2^63");
+  return time;
+}
 
 /** The board time and the uptime, in milliseconds. */
 export class Clock {
@@ -7,7 +13,7 @@ export class Clock {
   /** The distance between the last two ticks. */
   gapMs = 0;
   previousTime = 0;
-  private exactTime = 0n;
+  exactTime = 0n;
 
   constructor(private readonly maximumTickGapMs: number) {}
 

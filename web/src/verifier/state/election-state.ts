@@ -15,7 +15,7 @@ import type { LoggedBallot } from "../proofs/ballots";
 import { BallotBox } from "./ballot-box";
 import { Cascade } from "./cascade";
 import { Ceremony } from "./ceremony";
-import { Clock } from "./clock";
+import { Clock, readTime } from "./clock";
 import { Decryption } from "./decryption";
 import { Schedule } from "./schedule";
 import { type EntryLocation, readTrusteeEntry, type TrusteeEntry } from "./trustee-entry";
@@ -109,9 +109,8 @@ export class ElectionState {
   }
 
   private applyTick(reader: ByteReader): void {
-    const tickTime = Buffer.from(reader.readBytes(8)).readBigInt64BE();
+    const tickTime = readTime(reader);
     reader.requireEnd();
-    requireCheck(tickTime >= 0n, "encoding", "the tick time is not below 2^63");
     const addedUptime = this.clock.applyTick(tickTime);
     const { schedule } = this;
     if (schedule.hasClosed) return this.cascade.applyTick(addedUptime);

@@ -2,7 +2,7 @@ import { type ByteReader, concatBytes, encodeLabel, requireCheck } from "../../p
 import type { Election } from "../election";
 import { isSignedByQuorum, readSignatures } from "../signatures";
 import { parseEpochMs } from "../time";
-import type { Clock } from "./clock";
+import { type Clock, readTime } from "./clock";
 import { requireCurrentValue } from "./counter";
 
 const MAXIMUM_RESCHEDULE_COUNT = 1000;
@@ -17,6 +17,7 @@ export class Schedule {
   private rescheduleCount = 0;
   /** The time of the suspending tick, while polls are suspended. */
   suspendedTime?: number;
+  private exactSuspendedTime = 0n;
   private windowEndUptime = 0;
   /** 0 without an embargo. */
   private embargoTime: number;
@@ -57,6 +58,7 @@ export class Schedule {
       this.hasOpened ||= isKeyConfirmed && time >= this.openingTime;
     } else if (uptime < this.windowEndUptime && previousTime < this.closingTime) {
       this.suspendedTime = time;
+      this.exactSuspendedTime = this.clock.exactTime;
     } else {
       this.hasClosed = true;
     }
@@ -67,18 +69,20 @@ export class Schedule {
     const sequenceNumber = reader.readUint(4);
     const openingTime = reader.readUint(8);
     const closingTime = reader.readUint(8);
+    requireCheck(
+      sequenceNumber < MAXIMUM_RESCHEDULE_COUNT &&
+        openingTime <= closingTime &&
+        closingTime < YEAR_10000_MS,
+      "encoding",
+      `reschedule ${sequenceNumber} with polling times ${openingTime} to ${closingTime} is out of range`,
+    );
     this.verifyQuorum("reschedule", reader, startOffset);
     this.requireNotClosed();
     requireCurrentValue("sequence number", sequenceNumber, this.rescheduleCount);
-    requireCheck(
-      sequenceNumber < MAXIMUM_RESCHEDULE_COUNT,
-      "limit_reached",
-      `the log has ${sequenceNumber} reschedules`,
-    );
     const { rehearsal } = this.election.manifest;
     const isPostponement = openingTime === this.openingTime && closingTime > this.closingTime;
     requireCheck(
-      openingTime <= closingTime && closingTime < YEAR_10000_MS && (isPostponement || rehearsal),
+      isPostponement || rehearsal,
       "invalid_content",
       `polling times ${openingTime} to ${closingTime} cannot replace ${this.openingTime} to ${this.closingTime}`,
     );
@@ -94,12 +98,12 @@ export class Schedule {
 
   applyCloseConfirmation(reader: ByteReader): void {
     const startOffset = reader.offset;
-    const tickTime = reader.readUint(8);
+    const tickTime = readTime(reader);
     this.verifyQuorum("close-confirmation", reader, startOffset);
     this.requireNotClosed();
     requireCheck(
-      tickTime === this.suspendedTime,
-      tickTime > this.clock.time ? "premature" : "obsolete",
+      this.suspendedTime !== undefined && tickTime === this.exactSuspendedTime,
+      tickTime > this.clock.exactTime ? "premature" : "obsolete",
       `no current suspension began at ${tickTime}`,
     );
     this.hasClosed = true;
@@ -107,7 +111,7 @@ export class Schedule {
 
   applyEmbargoExtension(reader: ByteReader, isObsolete: boolean): void {
     const startOffset = reader.offset;
-    const embargoTime = reader.readUint(8);
+    const embargoTime = Number(readTime(reader));
     this.verifyQuorum("embargo-extension", reader, startOffset);
     requireCheck(!isObsolete, "obsolete", "the embargo has ended");
     requireCheck(

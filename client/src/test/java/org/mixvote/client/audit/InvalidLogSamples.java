@@ -19,8 +19,10 @@ import org.mixvote.crypto.ballot.Ballot;
 import org.mixvote.crypto.ballot.BallotContext;
 import org.mixvote.crypto.ballot.BallotDraft;
 import org.mixvote.crypto.credential.CredentialKey;
+import org.mixvote.crypto.dkg.Complaint;
 import org.mixvote.crypto.schnorr.SchnorrProof;
 import org.mixvote.election.entry.BallotEntry;
+import org.mixvote.election.entry.ComplaintMessage;
 import org.mixvote.election.entry.DealMessage;
 import org.mixvote.election.entry.OverdueMessage;
 import org.mixvote.election.entry.ReissueEntry;
@@ -49,6 +51,10 @@ final class InvalidLogSamples {
             listCascadeSamples(),
             listCountSamples(),
             TurnSamples.listInvalidSamples(),
+            LeaseSamples.listInvalidSamples(),
+            ManifestSamples.listInvalidSamples(),
+            RuleSamples.listFinalKeySamples(),
+            RuleSamples.listScheduleSamples(),
             VerifiableShareSamples.listInvalidSamples(),
             RuleSamples.listInvalidSamples())
         .flatMap(List::stream)
@@ -77,6 +83,18 @@ final class InvalidLogSamples {
                   ofMixer(0), run.election.createComplaint(ofMixer(0), 3, deal.deal()));
             },
             "entry.invalid_proof"),
+        Sample.of(
+            "complaint-about-unknown-dealer",
+            run -> {
+              Complaint complaint =
+                  run.election
+                      .createComplaint(ofMixer(0), 3, run.election.createDeal(ofMixer(3)).deal())
+                      .complaint();
+              run.insertMessage(
+                  ofMixer(0),
+                  new ComplaintMessage(new Complaint(4, complaint.sharedKey(), complaint.proof())));
+            },
+            "entry.invalid_content"),
         Sample.ofStart(
             "forged-trustee-signature",
             run -> {

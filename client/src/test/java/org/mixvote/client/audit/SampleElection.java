@@ -55,6 +55,7 @@ final class SampleElection {
   }
 
   ArchiveEdit archiveEdit = _ -> {};
+  Hash pinnedElectionId;
   final TestElection election;
   final ElectionDriver driver;
   final ProvingTrustees trustees;
@@ -64,6 +65,7 @@ final class SampleElection {
 
   SampleElection(TestElection election) {
     this.election = election;
+    pinnedElectionId = election.getManifest().getElectionId();
     driver = new ElectionDriver(election);
     trustees = new ProvingTrustees(election, driver);
     decryptingTrustees = new ArrayList<>(election.getManifest().getTrustees());
@@ -93,7 +95,7 @@ final class SampleElection {
   }
 
   Hash getElectionId() {
-    return election.getManifest().getElectionId();
+    return pinnedElectionId;
   }
 
   /** Casts the ballots of {@link #TALLY} and closes the polls, unless they are closed. */

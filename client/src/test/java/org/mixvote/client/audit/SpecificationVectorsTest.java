@@ -13,8 +13,10 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.UnaryOperator;
-import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.mixvote.audit.AuditReport;
 import org.mixvote.audit.AuditedElection;
 import org.mixvote.client.board.BoardSource;
@@ -22,17 +24,18 @@ import org.mixvote.common.Directories;
 import org.mixvote.common.Hash;
 import org.mixvote.election.entry.ReadyMessage;
 import org.mixvote.election.json.Json;
+import org.mixvote.election.manifest.RuleSettings;
 import org.mixvote.election.result.QuestionTally;
 import org.mixvote.election.result.Tally;
 import org.mixvote.election.testing.TestElection;
 
 /**
- * Audits the committed election of docs/specification/vectors.json, so that no format or hash input
- * changes unnoticed. After an intended change, replace that file with target/vectors.json.
+ * Audits the committed elections of docs/specification, so that no format or hash input changes
+ * unnoticed. The vectors of a new manifest version are copied from target/.
  */
 class SpecificationVectorsTest {
   private static final Tally TALLY =
-      new Tally(3, 0, List.of(new QuestionTally(List.of(2L, 0L), 1)));
+      new Tally(4, 1, List.of(new QuestionTally(List.of(2L, 0L), 1)));
 
   private record Vectors(
       int formatVersion,
@@ -43,11 +46,11 @@ class SpecificationVectorsTest {
 
   @TempDir private Path archive;
 
-  @Test
-  void committedElectionVerifiesAndGivesTheCommittedValues() throws IOException {
+  @ParameterizedTest
+  @ValueSource(strings = {"vectors.json", "vectors-2.json", "vectors-3.json"})
+  void committedElectionVerifiesAndGivesTheCommittedValues(String fileName) throws IOException {
     Vectors vectors =
-        Json.decode(
-            Files.readAllBytes(Path.of("../docs/specification/vectors.json")), Vectors.class);
+        Json.decode(Files.readAllBytes(Path.of("../docs/specification", fileName)), Vectors.class);
     for (Map.Entry<String, String> file : vectors.files().entrySet()) {
       Path path = archive.resolve(file.getKey());
       Files.createDirectories(path.getParent());
@@ -56,34 +59,53 @@ class SpecificationVectorsTest {
     assertThat(deriveVectors(vectors.electionId())).usingRecursiveComparison().isEqualTo(vectors);
   }
 
-  @Test
-  void newVectorsCoverEveryEntryType() throws IOException {
+  @ParameterizedTest
+  @CsvSource({"2, 20", "3, 21"})
+  void newVectorsCoverEveryEntryType(int version, int typeCount) throws IOException {
+    RuleSettings settings =
+        (version == 2 ? TestElection.RULE_SETTINGS : TestElection.VERSION_3_RULE_SETTINGS)
+            .withEmbargoTime(TestElection.CLOSING_TIME.plusHours(1));
     SampleElection run =
-        new SampleElection(new TestElection(1, 4, 4, builder -> builder.setMinimumBallotCount(3)));
+        new SampleElection(
+            new TestElection(
+                1, 4, 4, builder -> builder.setMinimumBallotCount(3).setRuleSettings(settings)));
+    if (version == 2) {
+      ValidSamples.removeCheatingDealer(run);
+      run.driver.openPolls();
+    } else {
+      VerifiableShareSamples.runReturningMixer(run);
+    }
     runElection(run);
     run.writeArchive(archive);
     Vectors vectors = deriveVectors(run.getElectionId());
-    Files.write(Path.of("target", "vectors.json"), Json.encodePretty(vectors));
-    assertThat(vectors.values().keySet()).filteredOn(name -> name.contains("of type")).hasSize(18);
+    Files.write(Path.of("target", "vectors-" + version + ".json"), Json.encodePretty(vectors));
+    assertThat(vectors.values().keySet())
+        .filteredOn(name -> name.contains("of type"))
+        .hasSize(typeCount);
   }
 
   private static void runElection(SampleElection run) {
-    ValidSamples.removeCheatingDealer(run);
-    run.driver.openPolls();
+    RuleSamples.castMarkedBallot(run, List.of(1));
     ValidSamples.postAdministrativeEntries(run);
     run.driver.castBallot(1, 2);
     run.driver.castBallot(3, 0);
     run.driver.castBallot(2, 1);
     run.driver.castBallot(1, 1);
-    run.driver.closePolls();
+    long returnTimeMs = run.driver.getSnapshot().schedule().closingTimeMs();
+    run.driver.appendTick(returnTimeMs);
+    run.driver.appendEntry(run.election.signCloseConfirmation(returnTimeMs));
+    long embargoTimeMs = run.driver.getSnapshot().schedule().embargoTimeMs() + 1;
+    run.driver.appendEntry(run.election.signEmbargoExtension(embargoTimeMs));
     run.trustees.acquireLease(ofMixer(0));
     run.driver.expireLease();
     run.driver.postMessage(
         ofMixer(0),
         new ReadyMessage(2, run.driver.getCascade().findKeepList(ofMixer(0)).orElseThrow()));
     run.trustees.decideShuffle(run.trustees.createShuffle(UnaryOperator.identity()), true);
+    run.finishCascade();
+    run.driver.appendTick(embargoTimeMs);
     run.finishDecryption();
-    run.trustees.postAccusation(ofReplica(0), ofMixer(2), 0);
+    run.trustees.postAccusation(ofReplica(0), ofMixer(1), 0);
     run.trustees.certifyTally(TALLY);
   }
 

@@ -183,11 +183,11 @@ final class TurnSamples {
         checkName);
   }
 
-  private static void acceptCommitment(SampleElection run, TrusteeId author) {
+  static void acceptCommitment(SampleElection run, TrusteeId author) {
     run.trustees.decideCommitment(author, run.trustees.createCommitment(author), true);
   }
 
-  private static ReadyMessage createReady(
+  static ReadyMessage createReady(
       SampleElection run, TrusteeId author, boolean hasWaiver, int attempt) {
     return new ReadyMessage(
         hasWaiver, attempt, run.trustees.storeRecords(run.trustees.createKeepList(author)));

@@ -86,6 +86,7 @@ final class ValidSamples {
             .withSettings(builder -> builder.setRehearsal(true)),
         VerifiableShareSamples.RETURNING_MIXER,
         VerifiableShareSamples.DROPPED_DEAL,
+        VerifiableShareSamples.ZERO_SECRETS,
         Sample.ofStart("ceremony-deadline", ValidSamples::endDealingByDeadline),
         Sample.ofStart(
             "undecided-invalid-commitment",

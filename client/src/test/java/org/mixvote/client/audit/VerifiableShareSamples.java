@@ -4,8 +4,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.mixvote.election.participant.TrusteeId.ofMixer;
 import static org.mixvote.election.participant.TrusteeId.ofReplica;
 
+import java.math.BigInteger;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.stream.IntStream;
+import org.mixvote.common.ByteWriter;
+import org.mixvote.common.Hash;
 import org.mixvote.crypto.dkg.VerifiableShare;
 import org.mixvote.election.entry.DealMessage;
 import org.mixvote.election.entry.VerifiableShareMessage;
@@ -14,11 +18,14 @@ import org.mixvote.election.participant.Role;
 import org.mixvote.election.participant.TrusteeId;
 import org.mixvote.election.state.ceremony.Ceremony;
 import org.mixvote.election.testing.TestElection;
+import org.mixvote.math.Point;
+import org.mixvote.math.Scalar;
 
 /** Ceremonies of version 3 that the last mixer does not confirm. Three deals are the floor. */
 final class VerifiableShareSamples {
   private static final TrusteeId CHEATER = ofMixer(2);
   private static final TrusteeId ABSENT_MIXER = ofMixer(3);
+  private static final int ROUND_COUNT = 128;
 
   static final Sample RETURNING_MIXER =
       Sample.ofStart(
@@ -26,6 +33,16 @@ final class VerifiableShareSamples {
           .withSettings(VerifiableShareSamples::applyVersion3);
   static final Sample DROPPED_DEAL =
       Sample.ofStart("unproven-deal", VerifiableShareSamples::dropUnprovenDeal)
+          .withSettings(VerifiableShareSamples::applyVersion3);
+
+  static final Sample ZERO_SECRETS =
+      Sample.ofStart(
+              "verifiable-share-with-zero-secrets",
+              run -> {
+                confirmWithCheatingDeal(run);
+                postAllShares(run, createShareWithZeroSecrets(run));
+                run.decryptingTrustees.remove(CHEATER);
+              })
           .withSettings(VerifiableShareSamples::applyVersion3);
 
   private VerifiableShareSamples() {}
@@ -50,6 +67,46 @@ final class VerifiableShareSamples {
             "verifiable-share-of-another-polynomial",
             run -> run.insertMessage(CHEATER, createShare(run, CHEATER)),
             "entry.invalid_content"),
+        createInvalidSample(
+            "copied-verifiable-share",
+            run -> run.insertMessage(ofMixer(1), createShare(run, ofMixer(0))),
+            "dkg.share_encryption"),
+        createInvalidSample(
+            "verifiable-share-for-another-recipient",
+            run -> insertRedirectedShare(run, 1),
+            "dkg.share_encryption"),
+        createInvalidSample(
+            "verifiable-share-for-unknown-recipient",
+            run -> insertRedirectedShare(run, 4),
+            "dkg.share_recipient"),
+        createInvalidSample(
+            "verifiable-share-of-removed-dealer",
+            run -> {
+              run.driver.postMessage(
+                  ABSENT_MIXER,
+                  run.election.createComplaint(
+                      ABSENT_MIXER,
+                      CHEATER.index(),
+                      getCeremony(run).getDeals().get(CHEATER.index())));
+              run.insertMessage(CHEATER, createCorrectedShare(run));
+            },
+            "entry.obsolete"),
+        createInvalidSample(
+            "verifiable-share-after-confirmation",
+            run -> {
+              postAllShares(run, createCorrectedShare(run));
+              run.insertMessage(ofMixer(0), run.election.createVerifiableShare(ofMixer(0), 1));
+            },
+            "entry.obsolete"),
+        createInvalidSample(
+            "key-below-floor-of-proven-deals",
+            run -> {
+              postAllShares(run, createCorrectedShare(run));
+              run.omitLastEntry();
+              run.driver.openPolls();
+              run.driver.castBallot(0, 1, 1);
+            },
+            "entry.polls_not_open"),
         createInvalidSample(
             "verifiable-share-without-deal",
             run -> run.insertMessage(ABSENT_MIXER, createShare(run, ABSENT_MIXER)),
@@ -77,15 +134,14 @@ final class VerifiableShareSamples {
   }
 
   /** The key waits for the cheater's proof, and the tally then needs the absent mixer's share. */
-  private static void runReturningMixer(SampleElection run) {
+  static void runReturningMixer(SampleElection run) {
     DealMessage cheatingDeal = confirmWithCheatingDeal(run);
     run.driver.postMessage(ofMixer(0), createShare(run, ofMixer(0)));
     run.driver.postMessage(ofMixer(1), createShare(run, ofMixer(1)));
     expireStep(run);
     assertThat(getCeremony(run).getKey()).isEmpty();
     assertThat(getCeremony(run).getAwaitedMembers()).containsExactly(CHEATER);
-    run.driver.postMessage(
-        CHEATER, run.election.createCorrectedShare(CHEATER, ABSENT_MIXER.index()));
+    run.driver.postMessage(CHEATER, createCorrectedShare(run));
     assertThat(getCeremony(run).getKey()).isPresent();
     run.driver.openPolls();
     run.driver.postMessage(
@@ -136,6 +192,65 @@ final class VerifiableShareSamples {
 
   private static VerifiableShareMessage createShare(SampleElection run, TrusteeId dealer) {
     return run.election.createVerifiableShare(dealer, ABSENT_MIXER.index());
+  }
+
+  private static VerifiableShareMessage createCorrectedShare(SampleElection run) {
+    return run.election.createCorrectedShare(CHEATER, ABSENT_MIXER.index());
+  }
+
+  private static void postAllShares(SampleElection run, VerifiableShareMessage cheaterShare) {
+    run.driver.postMessage(ofMixer(0), createShare(run, ofMixer(0)));
+    run.driver.postMessage(ofMixer(1), createShare(run, ofMixer(1)));
+    run.driver.postMessage(CHEATER, cheaterShare);
+  }
+
+  /** The cheater's polynomial is constant, so the share point matches the deal at every index. */
+  private static void insertRedirectedShare(SampleElection run, int memberIndex) {
+    VerifiableShare share = createCorrectedShare(run).share();
+    run.insertMessage(
+        CHEATER,
+        new VerifiableShareMessage(
+            new VerifiableShare(
+                memberIndex, share.sharePoint(), share.challenge(), share.rounds())));
+  }
+
+  /** Proves the share 1 by the specification's formulas. Every nonce and ephemeral secret is 0. */
+  private static VerifiableShareMessage createShareWithZeroSecrets(SampleElection run) {
+    byte[] identity = Point.IDENTITY.toBytes();
+    Scalar mask =
+        Scalar.reduce(
+            startTranscript(run, "verifiable-share-mask")
+                .writeBytes(identity)
+                .writeBytes(identity)
+                .toHash()
+                .toBytes());
+    ByteWriter transcript = startTranscript(run, "verifiable-share");
+    for (int index = 0; index < ROUND_COUNT; index++) {
+      transcript.writeBytes(identity).writeBytes(identity).writeBytes(mask.toBytes());
+      transcript.writeBytes(identity).writeBytes(mask.add(Scalar.ONE).toBytes());
+    }
+    Hash challenge = transcript.toHash();
+    List<VerifiableShare.Round> rounds =
+        IntStream.range(0, ROUND_COUNT)
+            .map(index -> new BigInteger(1, challenge.toBytes()).testBit(255 - index) ? 1 : 0)
+            .mapToObj(
+                bit ->
+                    new VerifiableShare.Round(
+                        new VerifiableShare.Opening(Scalar.of(bit), Scalar.ZERO),
+                        new VerifiableShare.Ciphertext(
+                            Point.IDENTITY, mask.add(Scalar.of(1 - bit)))))
+            .toList();
+    return new VerifiableShareMessage(
+        new VerifiableShare(ABSENT_MIXER.index(), Point.GENERATOR, challenge, rounds));
+  }
+
+  private static ByteWriter startTranscript(SampleElection run, String purpose) {
+    return ByteWriter.withLabel("mixvote/v1/dkg/" + purpose)
+        .writeHash(run.getElectionId())
+        .writeString("mixer")
+        .writeUint16(CHEATER.index())
+        .writeUint16(ABSENT_MIXER.index())
+        .writeBytes(Point.GENERATOR.toBytes());
   }
 
   private static void expireStep(SampleElection run) {
