@@ -12,6 +12,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.BooleanSupplier;
 import java.util.function.Function;
+import java.util.function.LongSupplier;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.io.TempDir;
@@ -60,6 +61,7 @@ abstract class TrusteeFixture {
 
   TestElection election = ELECTION;
   InMemoryBoard board = new InMemoryBoard(ELECTION);
+  LongSupplier extensionClockMs = OverdueDuty::readClockMs;
   final Map<TrusteeId, Trustee> trustees = new HashMap<>();
   final Map<TrusteeId, Boolean> shareChecks = new ConcurrentHashMap<>();
   final Map<TrusteeId, MixerExtensions> mixerExtensions = new HashMap<>();
@@ -89,8 +91,7 @@ abstract class TrusteeFixture {
   Trustee startInstance(TrusteeId trustee, Path directory, Interceptor interceptor)
       throws IOException {
     LocalBoard localBoard = board.connectTrustee(trustee);
-    MixerExtensions extensions =
-        new MixerExtensions(election.getManifest(), OverdueDuty::readClockMs);
+    MixerExtensions extensions = new MixerExtensions(election.getManifest(), extensionClockMs);
     mixerExtensions.put(trustee, extensions);
     Function<DutyContext, Map<String, Duty>> duties =
         trustee.isMixer()

@@ -28,7 +28,8 @@ public record Fault(
     @Nullable Integer voter,
     boolean requiresRejoin,
     boolean preferLeader,
-    boolean dropUnsyncedWrites) {
+    boolean dropUnsyncedWrites,
+    boolean sendsHeartbeats) {
 
   /** Returns whether this fault can fire in {@code operation}. */
   public boolean matchesOperation(Operation operation) {

@@ -121,7 +121,8 @@ public record FaultSchedule(int replicaCount, int mixerCount, List<Fault> faults
             : null,
         fault.findField("requires_rejoin").map(Document::toBoolean).orElse(false),
         fault.findField("prefer_leader").map(Document::toBoolean).orElse(false),
-        fault.findField("drop_unsynced_writes").map(Document::toBoolean).orElse(false));
+        fault.findField("drop_unsynced_writes").map(Document::toBoolean).orElse(false),
+        fault.findField("sends_heartbeats").map(Document::toBoolean).orElse(false));
   }
 
   private static FaultAction parseAction(Document fault) {

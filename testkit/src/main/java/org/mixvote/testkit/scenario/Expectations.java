@@ -34,6 +34,7 @@ import org.mixvote.rehearsal.cluster.ClusterDirectory;
  * @param maximumLeaseOverrunMs if present, how much longer than its duration an expired first lease
  *     may last
  * @param maximumExpiredLeaseTotalMs if present, the most that all expired leases may last together
+ * @param minimumExpiredLeaseTotalMs if present, the least that they must last together
  * @param casting what voters must have experienced while they cast
  */
 record Expectations(
@@ -45,6 +46,7 @@ record Expectations(
     Optional<Integer> expiredLeaseCount,
     Optional<Integer> maximumLeaseOverrunMs,
     Optional<Integer> maximumExpiredLeaseTotalMs,
+    Optional<Integer> minimumExpiredLeaseTotalMs,
     Optional<Integer> refusedCastCount,
     CastingExpectations casting) {
   private static final int MAXIMUM_NODE_COUNT =
@@ -61,6 +63,7 @@ record Expectations(
             "expired_lease_count",
             "maximum_lease_overrun_ms",
             "maximum_expired_lease_total_ms",
+            "minimum_expired_lease_total_ms",
             "refused_cast_count",
             "refusal_seconds",
             "maximum_receipt_gap_ms"));
@@ -73,6 +76,7 @@ record Expectations(
         findInteger(expected, "expired_lease_count"),
         findInteger(expected, "maximum_lease_overrun_ms"),
         findInteger(expected, "maximum_expired_lease_total_ms"),
+        findInteger(expected, "minimum_expired_lease_total_ms"),
         findInteger(expected, "refused_cast_count"),
         CastingExpectations.parseExpectations(expected));
   }
@@ -137,6 +141,7 @@ record Expectations(
     return Stream.of(
             maximumLeaseOverrunMs.flatMap(limitMs -> findLeaseOverrun(snapshot, limitMs)),
             maximumExpiredLeaseTotalMs.flatMap(limitMs -> findExcessStallTime(snapshot, limitMs)),
+            minimumExpiredLeaseTotalMs.flatMap(limitMs -> findMissingStallTime(snapshot, limitMs)),
             expiredLeaseCount.flatMap(
                 expected -> findMismatch("expired_lease_count", expiryCount, expected)),
             findMismatch(
@@ -166,12 +171,23 @@ record Expectations(
         .map(elapsedMs -> "a lease of %s ms expired after %s ms".formatted(durationMs, elapsedMs));
   }
 
+  private static long computeExpiredLeaseTotalMs(ElectionSnapshot snapshot) {
+    return snapshot.cascade().orElseThrow().getLeaseHistory().stream()
+        .filter(LeaseRecord::hasExpired)
+        .mapToLong(step -> step.endTimeMs().orElseThrow() - step.lease().startTimeMs())
+        .sum();
+  }
+
+  private static Optional<String> findMissingStallTime(ElectionSnapshot snapshot, int limitMs) {
+    long totalMs = computeExpiredLeaseTotalMs(snapshot);
+    return totalMs >= limitMs
+        ? Optional.empty()
+        : Optional.of(
+            "expired leases lasted %s ms, expected at least %s".formatted(totalMs, limitMs));
+  }
+
   private static Optional<String> findExcessStallTime(ElectionSnapshot snapshot, int limitMs) {
-    long totalMs =
-        snapshot.cascade().orElseThrow().getLeaseHistory().stream()
-            .filter(LeaseRecord::hasExpired)
-            .mapToLong(step -> step.endTimeMs().orElseThrow() - step.lease().startTimeMs())
-            .sum();
+    long totalMs = computeExpiredLeaseTotalMs(snapshot);
     return totalMs <= limitMs
         ? Optional.empty()
         : Optional.of(

@@ -32,6 +32,11 @@ public final class SimulationCommand implements Callable<Integer> {
       description = "Runs the first seed only, and prints every message and fault.")
   boolean isTracing;
 
+  @Option(
+      names = "--default-rules",
+      description = "Uses manifest version 3 with the default rules and timeouts.")
+  boolean hasDefaultRules;
+
   @Option(names = "--help", usageHelp = true, description = "Prints this help.")
   boolean isHelpRequested;
 
@@ -52,7 +57,7 @@ public final class SimulationCommand implements Callable<Integer> {
     SimulationReport report =
         isTracing
             ? traceFirstSeed(commandLine.getOut())
-            : SimulationReport.runSeeds(firstSeed, seedCount, threadCount);
+            : SimulationReport.runSeeds(firstSeed, seedCount, threadCount, hasDefaultRules);
     report.printReport(commandLine.getOut());
     return report.getFailures().isEmpty() ? 0 : 1;
   }
@@ -67,7 +72,8 @@ public final class SimulationCommand implements Callable<Integer> {
             output.println(timeMillis + " " + description.get());
           }
         };
-    SimulationResult result = Simulation.runPlan(new SimulatedElection(), plan, tracer);
+    SimulationResult result =
+        Simulation.runPlan(new SimulatedElection(hasDefaultRules), plan, tracer);
     result.violation().ifPresent(violation -> violation.printStackTrace(output));
     SimulationReport report = new SimulationReport();
     report.addResult(result);

@@ -36,13 +36,14 @@ final class SimulationReport {
   /**
    * Runs {@code seedCount} consecutive seeds. The report does not depend on {@code threadCount}.
    */
-  static SimulationReport runSeeds(long firstSeed, long seedCount, int threadCount)
+  static SimulationReport runSeeds(
+      long firstSeed, long seedCount, int threadCount, boolean hasDefaultRules)
       throws InterruptedException, ExecutionException {
     SimulationReport report = new SimulationReport();
     AtomicLong nextOffset = new AtomicLong();
     Runnable worker =
         () -> {
-          SimulatedElection election = new SimulatedElection();
+          SimulatedElection election = new SimulatedElection(hasDefaultRules);
           for (long offset = nextOffset.getAndIncrement();
               offset < seedCount;
               offset = nextOffset.getAndIncrement()) {

@@ -29,10 +29,27 @@ class SimulationTest {
 
   @Test
   void randomSeedsPassAndFireEveryFault() throws InterruptedException, ExecutionException {
-    SimulationReport report = SimulationReport.runSeeds(0, 300, 2);
+    SimulationReport report = SimulationReport.runSeeds(0, 300, 2, /* hasDefaultRules= */ false);
 
     assertThat(report.getFailures()).isEmpty();
     assertThat(Fault.values()).allMatch(fault -> report.getFiringCount(fault) > 0);
+  }
+
+  @Test
+  void randomSeedsPassUnderTheDefaultRules() {
+    SimulatedElection election = new SimulatedElection(/* hasDefaultRules= */ true);
+
+    List<SimulationResult> results =
+        LongStream.range(0, REGRESSION_SEED_COUNT)
+            .mapToObj(SimulationPlan::fromSeed)
+            .map(plan -> Simulation.runPlan(election, plan, Instrumentation.NONE))
+            .toList();
+
+    assertThat(election.getManifest().getRules().requiresVerifiableShares()).isTrue();
+    assertThat(results).allMatch(result -> result.violation().isEmpty());
+    assertThat(results)
+        .filteredOn(result -> result.outcome().equals(Optional.of(Outcome.CERTIFIED)))
+        .hasSizeGreaterThan(results.size() / 2);
   }
 
   @Test

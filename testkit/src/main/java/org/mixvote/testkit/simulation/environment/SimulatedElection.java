@@ -18,6 +18,8 @@ import org.mixvote.crypto.ballot.BallotDraft;
 import org.mixvote.election.entry.BallotEntry;
 import org.mixvote.election.entry.TrusteeMessage;
 import org.mixvote.election.manifest.Manifest;
+import org.mixvote.election.manifest.ManifestBuilder;
+import org.mixvote.election.manifest.RuleSettings;
 import org.mixvote.election.manifest.Timeouts;
 import org.mixvote.election.participant.KeyFile;
 import org.mixvote.election.participant.Role;
@@ -42,26 +44,34 @@ public final class SimulatedElection {
   private static final int MIXER_COUNT = 4;
   private static final int VOTER_COUNT = 16;
 
-  private final TestElection election =
-      new TestElection(
-          SimulationPlan.REPLICA_COUNT,
-          MIXER_COUNT,
-          VOTER_COUNT,
-          builder ->
-              builder
-                  .setMinimumBallotCount(2)
-                  .setRevoteIntervalMs(500)
-                  .setRuleSettings(
-                      TestElection.RULE_SETTINGS.withCascade(TestElection.CASCADE_WITH_DEADLINE))
-                  .setTimeouts(Timeouts.DEFAULT.withGraceMs(2000)));
-  private final EntryVerifier verifier = new EntryVerifier(getManifest(), Memo.CAPACITY);
-  private final PlaceholderMessages placeholders = new PlaceholderMessages(election);
+  /** Exceeds the longest voting period of a plan plus the largest clock error. */
+  private static final long LAST_INITIAL_TICK_LEAD_MILLIS = 25_000;
+
+  private final TestElection election;
+  private final EntryVerifier verifier;
+  private final PlaceholderMessages placeholders;
   private final Memo<Entry> signedEntries = new Memo<>();
   private final List<PreparedBallot> ballots = new ArrayList<>();
   private final List<Authenticator> authenticators = new ArrayList<>();
   private final List<Entry> ceremonyEntries;
 
+  /** Creates an election of manifest version 2, with a deadline and a short grace. */
   public SimulatedElection() {
+    this(/* hasDefaultRules= */ false);
+  }
+
+  /**
+   * With {@code hasDefaultRules}, the manifest has the version, rules and timeouts of a new one.
+   */
+  public SimulatedElection(boolean hasDefaultRules) {
+    election =
+        new TestElection(
+            SimulationPlan.REPLICA_COUNT,
+            MIXER_COUNT,
+            VOTER_COUNT,
+            builder -> applySettings(builder, hasDefaultRules));
+    verifier = new EntryVerifier(getManifest(), Memo.CAPACITY);
+    placeholders = new PlaceholderMessages(election);
     for (KeyFile key : election.getKeys(Role.REPLICA)) {
       authenticators.add(
           new SimulatedAuthenticator(
@@ -69,6 +79,9 @@ public final class SimulatedElection {
     }
     ElectionDriver driver = new ElectionDriver(election);
     driver.completeCeremony();
+    if (hasDefaultRules) {
+      elapseSuspensionWindow(driver);
+    }
     ceremonyEntries = driver.getLog().stream().map(Entry::of).toList();
     driver.openPolls();
     for (int rollIndex = 0; rollIndex < VOTER_COUNT; rollIndex++) {
@@ -130,6 +143,29 @@ public final class SimulatedElection {
     return signedEntries.getValue(
         List.of(author, key),
         () -> Entry.of(election.signEntry(author, factory.apply(placeholders))));
+  }
+
+  private static ManifestBuilder applySettings(ManifestBuilder builder, boolean hasDefaultRules) {
+    builder.setMinimumBallotCount(2);
+    return hasDefaultRules
+        ? builder.setRuleSettings(RuleSettings.createDefault(TestElection.OPENING_TIME))
+        : builder
+            .setRevoteIntervalMs(500)
+            .setRuleSettings(
+                TestElection.RULE_SETTINGS.withCascade(TestElection.CASCADE_WITH_DEADLINE))
+            .setTimeouts(Timeouts.DEFAULT.withGraceMs(2000));
+  }
+
+  /**
+   * The gap after the ceremony is an outage, whose window would suspend the polls of every seed.
+   */
+  private static void elapseSuspensionWindow(ElectionDriver driver) {
+    long windowMillis = RuleSettings.DEFAULT_SUSPENSION_WINDOW_MS;
+    driver.appendTick(
+        driver.getSnapshot().schedule().closingTimeMs()
+            - LAST_INITIAL_TICK_LEAD_MILLIS
+            - windowMillis);
+    driver.advanceUptime(windowMillis);
   }
 
   /** Returns the hash of the new ballot. */
