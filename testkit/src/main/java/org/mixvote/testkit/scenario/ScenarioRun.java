@@ -128,9 +128,14 @@ final class ScenarioRun {
                 progress)) {
       run = new ScenarioRun(cluster, schedule, directory, progress);
       control.startAccepting(new ControlHandler(run.injector, directory, run.tasks));
-      run.runElection(workload, sizing.computeStallTimeout().plus(schedule.computeLongestOutage()));
+      run.runElection(workload, computeStallTimeout(sizing).plus(schedule.computeLongestOutage()));
     }
     return run.checkHistory();
+  }
+
+  /** A rehearsal allows 16 clock skews. The nodes of a scenario share one clock, and get 8. */
+  private static Duration computeStallTimeout(ClusterSizing sizing) {
+    return sizing.computeStallTimeout().minusMillis(8 * sizing.computeTimeouts().clockSkewMs());
   }
 
   private void runElection(Workload workload, Duration stallTimeout) throws InterruptedException {
@@ -199,11 +204,29 @@ final class ScenarioRun {
       progress.reportPeriodically(() -> "waiting for the remaining faults");
       Thread.sleep(CHECKPOINT_INTERVAL);
     }
-    // This flood replaces its sender's own catch-up requests, and the sender must recover too.
-    injector.endFaults(FaultMode.FLOOD_BLOCK_REQUESTS);
     long startNanos = System.nanoTime();
+    List<TrusteeId> flooders =
+        manifest.getTrustees().stream().filter(this::floodsBlockRequests).toList();
+    List<String> lags =
+        awaitNodes(
+            manifest.getTrustees().stream().filter(Predicate.not(flooders::contains)).toList(),
+            startNanos);
+    // The other nodes recover under this flood. It replaces its sender's own catch-up requests.
+    injector.endFaults(FaultMode.FLOOD_BLOCK_REQUESTS);
+    lags.addAll(awaitNodes(flooders, startNanos));
+    unrecoveredNodes = List.copyOf(lags);
+  }
+
+  private boolean floodsBlockRequests(TrusteeId node) {
+    return injector.getActiveFaults(node).faults().stream()
+        .anyMatch(fault -> fault.mode() == FaultMode.FLOOD_BLOCK_REQUESTS);
+  }
+
+  /** Returns the lags that remain one recovery timeout after {@code startNanos}. */
+  private List<String> awaitNodes(List<TrusteeId> nodes, long startNanos)
+      throws IOException, InterruptedException {
     List<String> lags = new ArrayList<>();
-    for (TrusteeId node : manifest.getTrustees()) {
+    for (TrusteeId node : nodes) {
       Optional<String> lag = describeLag(node);
       while (lag.isPresent()
           && deployment.isRunning(node)
@@ -213,7 +236,7 @@ final class ScenarioRun {
       }
       lag.ifPresent(lags::add);
     }
-    unrecoveredNodes = lags;
+    return lags;
   }
 
   private Optional<String> describeLag(TrusteeId node) throws IOException {
