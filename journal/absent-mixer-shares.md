@@ -24,4 +24,15 @@ that the recipient can decrypt the right value. The key needs a floor of such de
 absent. A dealer at the floor that withholds its proofs delays the opening until an absent mixer returns, as withholding its confirmation already could.
 
 **Tests.** `CeremonyDutyTest#mixerThatReturnsDecryptsInPlaceOfTheDealerThatGaveItAnInvalidShare`, `VerifiableShareTest`, `VerifiableShareSamples` in both
-verifiers, and the scenario `ceremony-invalid-share-for-absent-mixer`. The history checker follows the new rule, but does not verify the new proof.
+verifiers, and the scenario `ceremony-invalid-share-for-absent-mixer`. The history checker verifies the proof too.
+
+**A second reading** (model) found no flaw. It is an argument, not a formal proof.
+
+| Question | Answer |
+| --- | --- |
+| Can a proof move to another dealer, recipient or election? | The challenge hashes all three and the share point. The election id fixes the recipient's key |
+| Can a dealer open both sides of a round? | No: the secrets derive from the whole statement, so a restart gives the same challenge |
+| Can a complaint disclose an unopened ciphertext's key? | It discloses `e_j·R` only for an `R` whose dealer proved knowledge of the logarithm |
+| Can a recipient gain from a key related to another mixer's? | No two ciphertexts share an ephemeral secret |
+| Do zero secrets crash a verifier or the recipient? | No: in the sample `verifiable-share-with-zero-secrets` the tally needs such a share. It discloses only the cheater's own value |
+| Can dropping a deal spoil a confirmer's sum? | Confirmers check each share in version 3 |

@@ -124,9 +124,9 @@ public final class ElectionDay implements AutoCloseable {
           new LoadGenerator(
               plan,
               ballots,
-              (ballot, attempts) -> {
+              (ballot, attempts, statements) -> {
                 ballotListener.accept(ballot);
-                return client.castBallot(ballot, CAST_TIMEOUT, attempts);
+                return client.castBallot(ballot, CAST_TIMEOUT, attempts, statements);
               },
               history,
               stallTimeout,

@@ -17,6 +17,7 @@ import org.mixvote.client.query.ReplicaPool;
 import org.mixvote.client.statement.AbsenceStatement;
 import org.mixvote.client.statement.CredentialStatement;
 import org.mixvote.client.statement.PollState;
+import org.mixvote.client.statement.SignedStatement;
 import org.mixvote.client.status.ElectionStatus;
 import org.mixvote.common.Hash;
 import org.mixvote.common.MalformedDataException;
@@ -77,9 +78,18 @@ public final class VoterClient implements AutoCloseable {
   /** Casts {@code ballot} and reports each request, hedged ones possibly after the outcome. */
   public CompletableFuture<CastOutcome> castBallot(
       Ballot ballot, Duration timeout, Consumer<Attempt> attemptListener) {
+    return castBallot(ballot, timeout, attemptListener, _ -> {});
+  }
+
+  /** Also reports, before the outcome, the statements on which a refusal is based. */
+  public CompletableFuture<CastOutcome> castBallot(
+      Ballot ballot,
+      Duration timeout,
+      Consumer<Attempt> attemptListener,
+      Consumer<SignedStatement> statementListener) {
     return queries
         .submitBallot(new BallotEntry(ballot).toEntry(), timeout, attemptListener)
-        .thenApply(this::convertToOutcome)
+        .thenApply(answer -> convertToOutcome(answer, statementListener))
         .exceptionally(
             failure ->
                 new CastOutcome.Unconfirmed(String.valueOf(Futures.unwrap(failure).getMessage())));
@@ -168,9 +178,10 @@ public final class VoterClient implements AutoCloseable {
             });
   }
 
-  private CastOutcome convertToOutcome(Answer answer) {
+  private CastOutcome convertToOutcome(Answer answer, Consumer<SignedStatement> statementListener) {
     if (answer instanceof Answer.Agreed agreed) {
       agreed.requireConsistentLog();
+      agreed.statements().forEach(statementListener);
       return CastOutcome.Refused.of(
           ((AbsenceStatement) agreed.getStatement()).refusal().orElseThrow());
     }

@@ -14,6 +14,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Collection;
 import org.mixvote.client.query.Attempt;
+import org.mixvote.client.statement.SignedStatement;
 import org.mixvote.client.voting.CastOutcome;
 import org.mixvote.common.Hash;
 import org.mixvote.crypto.ballot.Ballot;
@@ -95,7 +96,11 @@ public final class History implements AutoCloseable {
   }
 
   synchronized void recordOutcome(
-      int rowIndex, long timeMicros, CastOutcome outcome, Collection<Attempt> attempts)
+      int rowIndex,
+      long timeMicros,
+      CastOutcome outcome,
+      Collection<Attempt> attempts,
+      Collection<SignedStatement> statements)
       throws IOException {
     long offset = writtenByteCount;
     ObjectNode event =
@@ -107,7 +112,9 @@ public final class History implements AutoCloseable {
           case CastOutcome.Refused refused ->
               createEvent("refused", timeMicros)
                   .put("code", refused.code())
-                  .put("message", refused.message());
+                  .put("message", refused.message())
+                  .putPOJO(
+                      "statements", statements.stream().map(SignedStatement::toBase64).toList());
           case CastOutcome.Unconfirmed unconfirmed ->
               createEvent("unconfirmed", timeMicros).put("message", unconfirmed.reason());
         };

@@ -12,6 +12,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import org.mixvote.client.query.Attempt;
+import org.mixvote.client.statement.SignedStatement;
 import org.mixvote.client.voting.CastOutcome;
 import org.mixvote.crypto.ballot.Ballot;
 import org.mixvote.rehearsal.control.Progress;
@@ -26,17 +27,19 @@ public final class LoadGenerator {
   private static final int MAXIMUM_IN_FLIGHT_COUNT = 32_768;
   private static final long MAXIMUM_WAIT_MS = 10;
 
-  /** Sends one ballot, and reports each request that this takes. */
+  /** Sends one ballot, and reports each request and the statements of a refusal. */
   @FunctionalInterface
   public interface BallotSender {
-    CompletableFuture<CastOutcome> sendBallot(Ballot ballot, Consumer<Attempt> attempts);
+    CompletableFuture<CastOutcome> sendBallot(
+        Ballot ballot, Consumer<Attempt> attempts, Consumer<SignedStatement> statements);
   }
 
   private record Completion(
       int rowIndex,
       long timeMicros,
       CompletableFuture<CastOutcome> outcome,
-      Collection<Attempt> attempts) {}
+      Collection<Attempt> attempts,
+      Collection<SignedStatement> statements) {}
 
   private final RowPlan plan;
   private final PrebuiltBallots ballots;
@@ -123,18 +126,22 @@ public final class LoadGenerator {
     Ballot ballot = ballots.getBallot(plan.getBallotRow(rowIndex));
     history.recordRequest(rowIndex, ballot);
     Collection<Attempt> attempts = new ConcurrentLinkedQueue<>();
-    CompletableFuture<CastOutcome> outcome = sender.sendBallot(ballot, attempts::add);
+    Collection<SignedStatement> statements = new ConcurrentLinkedQueue<>();
+    CompletableFuture<CastOutcome> outcome =
+        sender.sendBallot(ballot, attempts::add, statements::add);
     var _ =
         outcome.whenComplete(
             (_, _) ->
                 completions.add(
-                    new Completion(rowIndex, history.getTimeMicros(), outcome, attempts)));
+                    new Completion(
+                        rowIndex, history.getTimeMicros(), outcome, attempts, statements)));
   }
 
   private void handleCompletion(Completion completion) throws IOException {
     int rowIndex = completion.rowIndex();
     CastOutcome outcome = completion.outcome().join();
-    history.recordOutcome(rowIndex, completion.timeMicros(), outcome, completion.attempts());
+    history.recordOutcome(
+        rowIndex, completion.timeMicros(), outcome, completion.attempts(), completion.statements());
     if (outcome instanceof CastOutcome.Unconfirmed unconfirmed) {
       requireRecentProgress(unconfirmed.reason());
       sendRow(rowIndex);

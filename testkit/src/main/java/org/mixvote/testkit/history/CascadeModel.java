@@ -11,8 +11,10 @@ import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.mixvote.testkit.history.format.Archive;
 import org.mixvote.testkit.history.format.Entry;
@@ -40,6 +42,7 @@ final class CascadeModel {
   private final Violations violations;
   private final List<Trustee> queue;
   private final Set<Trustee> acceptedTrustees = new HashSet<>();
+  private final Set<Trustee> committedTrustees = new HashSet<>();
   private final Set<Trustee> readyTrustees = new HashSet<>();
   private final Map<Trustee, Integer> expiryCounts = new HashMap<>();
   private final Map<String, Set<Trustee>> replicasByVerdict = new HashMap<>();
@@ -113,6 +116,22 @@ final class CascadeModel {
                     .contains(replica));
   }
 
+  List<Entry> listAcceptedShuffles() {
+    return shuffles.values().stream()
+        .filter(shuffle -> acceptedTrustees.contains(shuffle.getAuthor()))
+        .toList();
+  }
+
+  /** Tells whether the usable commitments of {@code role} are below its shuffle floor. */
+  boolean needsCommitment(String role) {
+    return !reachesFloor(role, committedTrustees.stream().filter(this::hasUsableCommitment));
+  }
+
+  private boolean hasUsableCommitment(Trustee trustee) {
+    return shuffles.containsKey(trustee)
+        || (getTurn(trustee) <= 2 && (trustee.equals(holder) || !isDispensable(trustee)));
+  }
+
   private void applyReady(Entry entry) {
     Trustee author = entry.getAuthor();
     readyTrustees.add(author);
@@ -123,12 +142,16 @@ final class CascadeModel {
   }
 
   private void applyOverdue(Entry entry) {
-    if (holder != null
-        && entry.getAuthor().role().equals(Trustee.REPLICA)
-        && entry.openBody().readInteger(4) == leaseCount - 1) {
+    boolean isValid =
+        !isVersion1
+            && holder != null
+            && entry.getAuthor().role().equals(Trustee.REPLICA)
+            && entry.openBody().readInteger(4) == leaseCount - 1
+            && !overdueAuthors.contains(entry.getAuthor());
+    if (violations.require(isValid, Check.OVERDUE_INVALID, entry)) {
       overdueAuthors.add(entry.getAuthor());
       if (overdueAuthors.size() > 2 * archive.getFaultLimit()) {
-        expireLease(holder);
+        expireLease(Objects.requireNonNull(holder));
       }
     }
   }
@@ -177,6 +200,9 @@ final class CascadeModel {
       decideShuffles();
     } else {
       recordDecision(entryId, subject, valid);
+      if (valid) {
+        committedTrustees.add(subject);
+      }
     }
   }
 
@@ -293,7 +319,11 @@ final class CascadeModel {
   }
 
   private boolean hasFloor(String role) {
-    return shuffles.keySet().stream()
+    return reachesFloor(role, shuffles.keySet().stream());
+  }
+
+  private boolean reachesFloor(String role, Stream<Trustee> trustees) {
+    return trustees
             .filter(trustee -> trustee.role().equals(role) && !excludedTrustees.contains(trustee))
             .count()
         > archive.listTrustees(role).size() / (role.equals(Trustee.MIXER) ? 2 : 3);

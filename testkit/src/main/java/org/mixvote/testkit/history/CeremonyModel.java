@@ -9,6 +9,7 @@ import org.bouncycastle.math.ec.ECPoint;
 import org.mixvote.testkit.history.format.Archive;
 import org.mixvote.testkit.history.format.Entry;
 import org.mixvote.testkit.history.format.Fields;
+import org.mixvote.testkit.history.format.Group;
 import org.mixvote.testkit.history.format.Trustee;
 
 /** The steps of one committee's key ceremony, which determine the deals that make up its key. */
@@ -89,12 +90,27 @@ final class CeremonyModel {
   }
 
   void applyVerifiableShare(Entry share) {
-    provenRecipients
-        .computeIfAbsent(share.getAuthor(), _ -> new HashSet<>())
-        .add(new Trustee(role, share.openBody().readInteger(2)));
+    Fields body = share.openBody();
+    Trustee recipient = new Trustee(role, body.readInteger(2));
+    List<ECPoint> commitments = dealCommitments.get(share.getAuthor());
+    Set<Trustee> recipients =
+        provenRecipients.computeIfAbsent(share.getAuthor(), _ -> new HashSet<>());
+    violations.require(
+        requiresVerifiableShares()
+            && !isConfirmed()
+            && !recipients.contains(recipient)
+            && commitments != null
+            && body.readPoint().equals(Group.evaluateCommitments(commitments, recipient.index())),
+        Check.VERIFIABLE_SHARE_INVALID,
+        share);
+    recipients.add(recipient);
     if (step == Step.CONFIRMING) {
       updateConfirming();
     }
+  }
+
+  private boolean requiresVerifiableShares() {
+    return role.equals(Trustee.MIXER) && archive.rules.requiresVerifiableShares();
   }
 
   private void updateConfirming() {
@@ -129,9 +145,7 @@ final class CeremonyModel {
   }
 
   private void endStep() {
-    if (step == Step.CONFIRMING
-        && role.equals("mixer")
-        && archive.rules.requiresVerifiableShares()) {
+    if (step == Step.CONFIRMING && requiresVerifiableShares()) {
       List<Trustee> provenDealers =
           dealCommitments.keySet().stream().filter(this::isDealProven).toList();
       if (provenDealers.size() < floor) {

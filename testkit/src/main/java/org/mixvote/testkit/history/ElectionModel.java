@@ -28,7 +28,9 @@ import org.mixvote.testkit.history.proof.SigmaProofs;
 final class ElectionModel {
   static final int CIPHERTEXT_OFFSET = 69;
   private static final int REVOTE_BURST_SIZE = 20;
+  private static final int MAXIMUM_REISSUE_COUNT = 15;
 
+  final Archive archive;
   final CascadeModel cascade;
   final Map<String, Entry> entriesById = new HashMap<>();
   final NavigableMap<Integer, Entry> currentBallots = new TreeMap<>();
@@ -38,7 +40,6 @@ final class ElectionModel {
   /** The smallest log size from which the embargo has ended for good. */
   int embargoEndLogSize;
 
-  private final Archive archive;
   private final Violations violations;
   private final ScheduleModel schedule;
   private final Map<String, CeremonyModel> ceremonies = new HashMap<>();
@@ -64,6 +65,13 @@ final class ElectionModel {
 
   List<Entry> listEntries(int type) {
     return archive.entries.stream().filter(entry -> entry.getType() == type).toList();
+  }
+
+  Entry findFirstEntry(int type, Trustee author) {
+    return listEntries(type).stream()
+        .filter(entry -> entry.getAuthor().equals(author))
+        .findFirst()
+        .orElseThrow(() -> new IllegalArgumentException("no entry of type " + type));
   }
 
   ECPoint computeElectionKey() {
@@ -113,6 +121,12 @@ final class ElectionModel {
       case Entry.COMPLAINT -> getCeremony(entry).applyComplaint(entry);
       case Entry.CONFIRMATION -> getCeremony(entry).applyConfirmation(entry);
       case Entry.VERIFIABLE_SHARE -> getCeremony(entry).applyVerifiableShare(entry);
+      case Entry.COMMITMENT ->
+          violations.require(
+              !schedule.isPastCommitmentCutOff()
+                  || cascade.needsCommitment(entry.getAuthor().role()),
+              Check.COMMITMENT_AFTER_CUT_OFF,
+              entry);
       default -> {}
     }
     if (schedule.closed && !hadClosed) {
@@ -224,6 +238,8 @@ final class ElectionModel {
     }
     Set<ECPoint> replacedKeys = replacedKeysByVoter.computeIfAbsent(voter, _ -> new HashSet<>());
     replacedKeys.add(replacedKey);
+    violations.require(
+        replacedKeys.size() <= MAXIMUM_REISSUE_COUNT, Check.REISSUE_LIMIT_EXCEEDED, reissue);
     violations.require(
         !schedule.closed
             && replacedKey.equals(openCredentialKey(voter).readPoint())

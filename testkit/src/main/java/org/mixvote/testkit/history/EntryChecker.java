@@ -16,8 +16,8 @@ import org.mixvote.testkit.history.proof.CeremonyProofs;
 import org.mixvote.testkit.history.proof.SigmaProofs;
 
 /**
- * Verifies the proofs and authorizations in ballots, deals, complaints, reissues and schedule
- * changes.
+ * Verifies the proofs and authorizations in ballots, deals, complaints, verifiable shares, reissues
+ * and schedule changes.
  */
 record EntryChecker(Archive archive, ElectionModel election, Violations violations) {
   private static final int BALLOT_PROOF_OFFSET = 135;
@@ -26,6 +26,7 @@ record EntryChecker(Archive archive, ElectionModel election, Violations violatio
     CeremonyProofs ceremony = new CeremonyProofs(archive, election.listEntries(Entry.DEAL));
     checkEach(Entry.DEAL, Check.DEAL_INVALID, ceremony::isValidDeal);
     checkEach(Entry.COMPLAINT, Check.COMPLAINT_UNPROVEN, ceremony::isValidComplaint);
+    checkEach(Entry.VERIFIABLE_SHARE, Check.VERIFIABLE_SHARE_UNPROVEN, ceremony::isValidShareProof);
     byte[] electionKey = Group.encodePoints(List.of(election.computeElectionKey()));
     checkEach(
         Entry.BALLOT, Check.BALLOT_SIGNATURE, ballot -> hasValidSignature(ballot, electionKey));

@@ -34,6 +34,11 @@ final class ScheduleModel {
     return boardTimeMs >= embargoTimeMs;
   }
 
+  boolean isPastCommitmentCutOff() {
+    long leadMs = archive.rules.commitmentLeadMs();
+    return leadMs > 0 && boardTimeMs >= closingTimeMs - leadMs;
+  }
+
   boolean admitsBallots() {
     return !closed && suspendedTimeMs == NOT_SUSPENDED && boardTimeMs >= openingTimeMs;
   }

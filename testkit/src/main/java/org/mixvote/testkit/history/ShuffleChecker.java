@@ -1,7 +1,5 @@
 package org.mixvote.testkit.history;
 
-import static java.util.Map.entry;
-
 import java.util.BitSet;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -91,11 +89,7 @@ final class ShuffleChecker {
   }
 
   private Fields openEntry(int type, Trustee author) {
-    return election.listEntries(type).stream()
-        .filter(entry -> entry.getAuthor().equals(author))
-        .findFirst()
-        .orElseThrow(() -> new IllegalArgumentException("no entry of type " + type))
-        .openBody();
+    return election.findFirstEntry(type, author).openBody();
   }
 
   private Fields openBlob(Fields body) {

@@ -9,9 +9,11 @@ import java.nio.file.Path;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import org.bouncycastle.math.ec.ECPoint;
+import org.mixvote.testkit.history.format.Bytes;
 import org.mixvote.testkit.history.format.Ciphertexts;
 import org.mixvote.testkit.history.format.Entry;
 import org.mixvote.testkit.history.format.EventFile;
@@ -28,6 +30,7 @@ final class TrusteeChecker {
   private final Set<String> sentEntryIds = new HashSet<>();
   private final Map<String, String> outputIdsByInput = new LinkedHashMap<>();
   private final Map<String, String> replyIdsByInput = new HashMap<>();
+  private final Map<Trustee, String> markerNamesByAuthor = new HashMap<>();
 
   TrusteeChecker(
       Trustee trustee, Path dataDirectory, ElectionModel election, Violations violations) {
@@ -64,12 +67,18 @@ final class TrusteeChecker {
       if (entry.getType() >= Entry.DECRYPTION_SHARE && entry.getType() <= Entry.AGGREGATE_SHARE) {
         checkDecryption(entry.openBody().readHash(), logSize);
       }
+      if (entry.getType() == Entry.DECRYPTION_SHARE || entry.getType() == Entry.AGGREGATE_SHARE) {
+        checkVerification(event);
+      }
       return;
     }
     String inputHash = event.path("input_hash").asText();
     String blobId = event.required("blob_id").asText();
     switch (event.required("purpose").asText()) {
-      case "decryption_share" -> checkDecryption(inputHash, logSize);
+      case "decryption_share" -> {
+        checkDecryption(inputHash, logSize);
+        checkVerification(event);
+      }
       case "shuffle_output" -> checkShuffle(outputIdsByInput, inputHash, blobId, logSize);
       case "shuffle_reply" -> checkShuffle(replyIdsByInput, inputHash, blobId, logSize);
       default -> {}
@@ -83,6 +92,35 @@ final class TrusteeChecker {
         logSize >= election.embargoEndLogSize, Check.DECRYPTION_UNDER_EMBARGO, subject);
     violations.require(
         listHash.equals(cascade.currentListHash), Check.DECRYPTION_OF_OTHER_LIST, subject);
+  }
+
+  /** Requires that the trustee's cache marked each accepted shuffle as valid at the send. */
+  private void checkVerification(JsonNode event) {
+    Set<String> markerNames = new HashSet<>();
+    event.required("valid_shuffle_markers").forEach(name -> markerNames.add(name.asText()));
+    for (Entry shuffle : cascade.listAcceptedShuffles()) {
+      violations.require(
+          markerNames.contains(
+              markerNamesByAuthor.computeIfAbsent(
+                  shuffle.getAuthor(), _ -> computeMarkerName(shuffle))),
+          Check.DECRYPTION_BEFORE_VERIFICATION,
+          trustee + " and " + shuffle);
+    }
+  }
+
+  private String computeMarkerName(Entry shuffle) {
+    Trustee author = shuffle.getAuthor();
+    String keepListId =
+        election.findFirstEntry(Entry.READY, author).openBody().skipBytes(2).readHash();
+    byte[] hash =
+        Bytes.computeHash(
+            Bytes.encodeLabel("valid-shuffle-cache"),
+            author.computeAuthorHash(election.archive.electionId),
+            Group.encodePoints(List.of(election.computeElectionKey())),
+            election.findFirstEntry(Entry.COMMITMENT, author).computeLeafHash(),
+            Bytes.fromHex(keepListId),
+            shuffle.computeLeafHash());
+    return Bytes.toHex(hash) + ".valid";
   }
 
   private void checkShuffle(

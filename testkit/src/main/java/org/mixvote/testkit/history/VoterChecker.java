@@ -96,6 +96,12 @@ final class VoterChecker {
                 && (isCloseRequested || !code.equals("polls_closed")),
             Check.REFUSAL_UNJUSTIFIED,
             subject + " with code " + code);
+        violations.require(
+            ballot != null
+                && RefusalStatements.isRefusalSigned(
+                    election.archive, ballot, code, event.path("statements")),
+            Check.REFUSAL_UNSIGNED,
+            subject);
       }
       default -> {}
     }

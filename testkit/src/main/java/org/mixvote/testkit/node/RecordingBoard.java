@@ -1,14 +1,19 @@
 package org.mixvote.testkit.node;
 
 import java.io.IOException;
+import java.nio.file.Path;
 import java.util.Base64;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import org.mixvote.common.Hash;
+import org.mixvote.election.entry.AggregateShareMessage;
+import org.mixvote.election.entry.DecryptionShareMessage;
 import org.mixvote.election.entry.TrusteeEntry;
 import org.mixvote.election.entry.TrusteeMessage;
+import org.mixvote.testkit.fault.Operation;
 import org.mixvote.tlog.blob.Blob;
 import org.mixvote.tlog.blob.StoredBlob;
 import org.mixvote.trustee.board.BoardView;
@@ -16,8 +21,11 @@ import org.mixvote.trustee.board.TrusteeBoard;
 
 /** Records every entry and blob before it leaves the trustee. */
 final class RecordingBoard extends ForwardingBoard {
-  RecordingBoard(TrusteeBoard delegate, NodeContext context) {
+  private final Path cacheDirectory;
+
+  RecordingBoard(TrusteeBoard delegate, NodeContext context, Path cacheDirectory) {
     super(delegate, context);
+    this.cacheDirectory = cacheDirectory;
   }
 
   @Override
@@ -56,6 +64,9 @@ final class RecordingBoard extends ForwardingBoard {
     origin
         .map(NodeContext.BlobOrigin::generation)
         .ifPresent(generation -> fields.put("generation", generation));
+    if (origin.filter(known -> known.operation() == Operation.DECRYPTION_SHARE).isPresent()) {
+      addShuffleMarkers(fields);
+    }
     harness.recordSend(fields, blob);
   }
 
@@ -68,8 +79,17 @@ final class RecordingBoard extends ForwardingBoard {
     Map<String, Object> fields = createFields("entry");
     fields.put("type", message.getClass().getSimpleName());
     fields.put("entry", Base64.getEncoder().encodeToString(entry));
+    if (message instanceof DecryptionShareMessage || message instanceof AggregateShareMessage) {
+      addShuffleMarkers(fields);
+    }
     harness.recordSend(fields, null);
     return entry;
+  }
+
+  /** Adds the names of the files that mark the shuffles which the trustee has found valid. */
+  private void addShuffleMarkers(Map<String, Object> fields) {
+    String[] names = cacheDirectory.toFile().list((_, name) -> name.endsWith(".valid"));
+    fields.put("valid_shuffle_markers", names == null ? List.of() : List.of(names));
   }
 
   private Map<String, Object> createFields(String kind) {

@@ -14,14 +14,17 @@ import org.mixvote.election.participant.Role;
 import org.mixvote.election.participant.TrusteeId;
 import org.mixvote.rehearsal.cluster.ClusterDirectory;
 import org.mixvote.rehearsal.cluster.JavaCommand;
+import org.mixvote.replica.Replica;
 import org.mixvote.replica.ReplicaDecorator;
 import org.mixvote.testkit.fault.FaultMode;
 import org.mixvote.trustee.TrusteeDecorator;
 import org.mixvote.trustee.board.TrusteeBoard;
+import org.mixvote.trustee.storage.TrusteeDirectory;
 
 /** Runs the real {@code replica} or {@code mixer} command with a scenario's decorators. */
 public final class ScenarioNode {
   private static final int PREFIX_ARGUMENT_COUNT = 4;
+  private static final String DATA_DIRECTORY_PREFIX = "--data-directory=";
 
   private ScenarioNode() {}
 
@@ -41,7 +44,7 @@ public final class ScenarioNode {
     Thread.ofPlatform().name("fault-follower").daemon().start(harness::followFaults);
     NodeContext context =
         new NodeContext(new ClusterDirectory(Path.of(arguments[0])), self, harness);
-    TrusteeDecorator decorator = createDecorator(context);
+    TrusteeDecorator decorator = createDecorator(context, findCacheDirectory(self, arguments));
     Object command =
         self.isMixer()
             ? new MixerCommand(decorator)
@@ -59,20 +62,32 @@ public final class ScenarioNode {
             .execute(Arrays.copyOfRange(arguments, PREFIX_ARGUMENT_COUNT, arguments.length)));
   }
 
+  /** Reads {@code arguments}, because a mixer's twin has its own data directory. */
+  private static Path findCacheDirectory(TrusteeId self, String[] arguments) {
+    Path dataDirectory =
+        Stream.of(arguments)
+            .filter(argument -> argument.startsWith(DATA_DIRECTORY_PREFIX))
+            .map(argument -> Path.of(argument.substring(DATA_DIRECTORY_PREFIX.length())))
+            .findFirst()
+            .orElseThrow();
+    return TrusteeDirectory.getCacheDirectory(
+        self.isMixer() ? dataDirectory : Replica.getTrusteeDirectory(dataDirectory));
+  }
+
   /** Such a mixer sends no heartbeats, which would extend each of its turns by minutes. */
   private static boolean withholdsShuffle(HarnessClient harness) {
-    return harness.findStall().isPresent()
+    return harness.findStall().filter(stall -> !stall.sendsHeartbeats()).isPresent()
         || harness.findFault(FaultMode.SHUFFLE_OUTPUT).isPresent()
         || harness.findFault(FaultMode.ANNOUNCE_DECOY).isPresent();
   }
 
   /** Recording is innermost, so that it sees exactly what the other decorators let out. */
-  private static TrusteeDecorator createDecorator(NodeContext context) {
+  private static TrusteeDecorator createDecorator(NodeContext context, Path cacheDirectory) {
     CompletableFuture<RecordingBoard> recorder = new CompletableFuture<>();
     CompletableFuture<CheatingProver> cheater = new CompletableFuture<>();
     return new TrusteeDecorator(
         board -> {
-          recorder.complete(new RecordingBoard(board, context));
+          recorder.complete(new RecordingBoard(board, context, cacheDirectory));
           TrusteeBoard cheating = new CheatingBoard(recorder.join(), context, cheater::join);
           return new StallingBoard(
               new TriggeringBoard(

@@ -6,8 +6,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -17,12 +19,19 @@ import org.mixvote.election.entry.BallotEntry;
 import org.mixvote.election.entry.ComplaintMessage;
 import org.mixvote.election.entry.DealMessage;
 import org.mixvote.election.entry.DecryptionShareMessage;
+import org.mixvote.election.entry.ElectionEntry;
 import org.mixvote.election.entry.Reschedule;
+import org.mixvote.election.entry.TrusteeEntry;
+import org.mixvote.election.entry.TrusteeMessage;
 import org.mixvote.election.participant.TrusteeId;
+import org.mixvote.election.state.rejection.RejectionCode;
 import org.mixvote.election.testing.ElectionDriver;
+import org.mixvote.election.testing.RandomTrace;
 import org.mixvote.election.testing.TestElection;
 import org.mixvote.testkit.history.format.Archive;
 import org.mixvote.testkit.history.format.Bytes;
+import org.mixvote.testkit.history.format.Entry;
+import org.mixvote.testkit.history.format.Trustee;
 import org.mixvote.tlog.blob.Blob;
 
 /**
@@ -155,6 +164,117 @@ class EntryCheckerTest {
     assertThat(findViolations(share)).contains("decryption_under_embargo");
   }
 
+  @Test
+  void embargoExtensionNeedsAQuorum() throws IOException {
+    byte[] extension = ELECTION.signEmbargoExtension(Reschedule.MAXIMUM_TIME_MS).toEntry();
+    extension[extension.length - 1] ^= 1;
+
+    assertThat(findViolations(extension)).containsExactly("embargo_extension_invalid");
+  }
+
+  @Test
+  void embargoAlsoCoversAShareThatIsNeverLogged() throws IOException {
+    writeFile(
+        "mixer-0/sent.jsonl",
+        """
+        {"log_size": 1, "blob_id": "", "purpose": "decryption_share", "valid_shuffle_markers": []}
+        """
+            .getBytes(UTF_8));
+    Violations violations = new Violations();
+    ElectionModel model = new ElectionModel(writeArchive(ELECTION, driver.getLog()), violations);
+
+    new TrusteeChecker(new Trustee(Trustee.MIXER, 0), directory, model, violations).checkSends();
+
+    assertThat(violations.toList())
+        .extracting(Violation::check)
+        .contains("decryption_under_embargo");
+  }
+
+  @Test
+  void rollIndexGetsFifteenReissues() throws IOException {
+    for (int issueNumber = 2; issueNumber < 15; issueNumber++) {
+      driver.appendEntry(ELECTION.createReissue(0, issueNumber - 1, issueNumber));
+    }
+    assertThat(findViolations(ELECTION.createReissue(0, 14, 15).toEntry())).isEmpty();
+
+    driver.appendEntry(ELECTION.createReissue(0, 14, 15));
+
+    assertThat(findViolations(ELECTION.createReissue(0, 15, 16).toEntry()))
+        .containsExactly("reissue_limit_exceeded");
+    assertThat(findViolations(ELECTION.createReissue(1, 0, 1).toEntry())).isEmpty();
+  }
+
+  @Test
+  void shareProofBindsItsChallengeAndEachFieldOfARound() throws IOException {
+    TestElection election =
+        new TestElection(
+            1, 2, 1, builder -> builder.setRuleSettings(TestElection.VERSION_3_RULE_SETTINGS));
+    TrusteeId dealer = TrusteeId.ofMixer(0);
+    List<byte[]> log =
+        List.of(
+            election.getFirstTick().toEntry(),
+            election.signEntry(dealer, election.createDeal(dealer)));
+    byte[] share = election.signEntry(dealer, election.createVerifiableShare(dealer, 1));
+    assertThat(findViolations(election, log, share)).isEmpty();
+    assertThat(
+            findViolations(
+                election,
+                log,
+                election.signEntry(dealer, election.createCorrectedShare(dealer, 1))))
+        .containsExactly("verifiable_share_invalid");
+
+    // The challenge, the opened value and secret, and the unopened point and scalar.
+    for (int offset : List.of(71, 103, 135, 136, 200)) {
+      byte[] altered = share.clone();
+      altered[offset] ^= 1;
+      TrusteeMessage message = ((TrusteeEntry) ElectionEntry.fromEntry(altered)).message();
+      assertThat(findViolations(election, log, election.signEntry(dealer, message)))
+          .containsExactly("verifiable_share_unproven");
+    }
+  }
+
+  @Test
+  void modelAgreesWithTheStateRulesOnRandomTraces() throws IOException {
+    Set<String> reportedChecks = new HashSet<>();
+    for (int seed = 0; seed < Integer.getInteger("traceCount", 6); seed++) {
+      RandomTrace trace = new RandomTrace(seed);
+      Archive archive = writeArchive(trace.getElection(), List.of());
+      for (RandomTrace.Step step : trace.getSteps()) {
+        archive.entries.add(new Entry(archive.entries.size(), step.entry()));
+        Optional<String> expectedCheck = findExpectedCheck(step);
+        if (expectedCheck.isPresent()) {
+          assertThat(replayLog(archive)).as("seed %s", seed).contains(expectedCheck.get());
+          reportedChecks.add(expectedCheck.get());
+        }
+        if (step.rejection().isPresent()) {
+          archive.entries.removeLast();
+        }
+      }
+      assertThat(replayLog(archive)).as("seed %s", seed).isEmpty();
+    }
+    assertThat(reportedChecks)
+        .containsOnly("commitment_after_cut_off", "overdue_invalid", "verifiable_share_invalid");
+  }
+
+  private static Optional<String> findExpectedCheck(RandomTrace.Step step) {
+    return step.rejection()
+        .map(
+            code ->
+                switch (step.entry()[0]) {
+                  case Entry.COMMITMENT ->
+                      code == RejectionCode.PREMATURE ? "commitment_after_cut_off" : null;
+                  case Entry.OVERDUE -> "overdue_invalid";
+                  case Entry.VERIFIABLE_SHARE -> "verifiable_share_invalid";
+                  default -> null;
+                });
+  }
+
+  private static List<String> replayLog(Archive archive) {
+    Violations violations = new Violations();
+    var _ = new ElectionModel(archive, violations);
+    return violations.toList().stream().map(Violation::check).toList();
+  }
+
   private byte[] signBallot(int issueNumber) {
     return new BallotEntry(
             driver
@@ -171,22 +291,31 @@ class EntryCheckerTest {
 
   /** Returns the failed checks of the driver's log followed by {@code lastEntry}. */
   private List<String> findViolations(byte[] lastEntry) throws IOException {
-    List<byte[]> log = Stream.concat(driver.getLog().stream(), Stream.of(lastEntry)).toList();
-    writeFile("manifest.json", ELECTION.getManifest().toBytes());
+    return findViolations(ELECTION, driver.getLog(), lastEntry);
+  }
+
+  private List<String> findViolations(TestElection election, List<byte[]> log, byte[] lastEntry)
+      throws IOException {
+    Archive archive =
+        writeArchive(election, Stream.concat(log.stream(), Stream.of(lastEntry)).toList());
+    Violations violations = new Violations();
+    new EntryChecker(archive, new ElectionModel(archive, violations), violations).checkEntries();
+    return violations.toList().stream().map(Violation::check).toList();
+  }
+
+  private Archive writeArchive(TestElection election, List<byte[]> log) throws IOException {
+    writeFile("manifest.json", election.getManifest().toBytes());
     writeFile("checkpoint", ("\n" + log.size()).getBytes(UTF_8));
     writeFile(
         "tile/entries/000.p/" + log.size(),
         log.stream()
             .map(entry -> Bytes.concatenate(Bytes.encodeShort(entry.length), entry))
             .toArray(byte[][]::new));
-    Blob roll = ELECTION.getRoll().toBlob();
+    Blob roll = election.getRoll().toBlob();
     writeFile(
         "blob/" + roll.getReference().id().toHex() + "/descriptor", roll.getDescriptor().toBytes());
     writeFile("blob/" + roll.getReference().id().toHex() + "/0", roll.readChunk(0));
-    Archive archive = new Archive(directory);
-    Violations violations = new Violations();
-    new EntryChecker(archive, new ElectionModel(archive, violations), violations).checkEntries();
-    return violations.toList().stream().map(Violation::check).toList();
+    return new Archive(directory);
   }
 
   private void writeFile(String name, byte[]... parts) throws IOException {

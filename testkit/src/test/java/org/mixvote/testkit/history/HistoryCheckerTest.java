@@ -100,7 +100,7 @@ class HistoryCheckerTest {
     editRow("refused", LATE_ROW, event -> event.put("code", code));
     assertThat(HistoryChecker.findViolations(directory))
         .extracting(Violation::check)
-        .containsExactly("refusal_unjustified");
+        .containsExactly("refusal_unjustified", "refusal_unsigned");
   }
 
   @Test
@@ -134,6 +134,11 @@ class HistoryCheckerTest {
         "COMPLAINT_UNPROVEN",
         "REISSUE_UNAUTHORIZED",
         "REISSUE_INVALID",
+        "REISSUE_LIMIT_EXCEEDED",
+        "COMMITMENT_AFTER_CUT_OFF",
+        "OVERDUE_INVALID",
+        "VERIFIABLE_SHARE_INVALID",
+        "VERIFIABLE_SHARE_UNPROVEN",
         "CLOSE_CONFIRMATION_UNAUTHORIZED",
         "CLOSE_CONFIRMATION_INVALID",
         "EMBARGO_EXTENSION_INVALID",
@@ -182,6 +187,7 @@ class HistoryCheckerTest {
           editLog(log -> log.add(findEntry(log, Entry.BALLOT)));
       case REFUSAL_UNJUSTIFIED ->
           editRow("close_requested", 0, event -> event.put("event", "other"));
+      case REFUSAL_UNSIGNED -> editRow("refused", LATE_ROW, event -> event.putArray("statements"));
       case CAST_UNRESOLVED -> editRow("saved", 3, event -> event.put("event", "unconfirmed"));
       case REVOTE_RATE_EXCEEDED -> logRevoteBurst(21);
       case TICK_ORDER -> editLog(log -> log.add(findEntry(log, Entry.TICK)));
@@ -203,6 +209,10 @@ class HistoryCheckerTest {
       case TALLY_DIFFERS_FROM_PLAINTEXTS -> flipBit(Entry.RESULT, 57);
       case DECRYPTION_BEFORE_SEAL ->
           appendSend("decryption_share", event -> event.put("log_size", 1));
+      case DECRYPTION_BEFORE_VERIFICATION ->
+          appendSend(
+              "decryption_share",
+              event -> event.withArrayProperty("valid_shuffle_markers").remove(0));
       case DECRYPTION_OF_OTHER_LIST ->
           appendSend("decryption_share", event -> event.put("input_hash", OTHER_HASH));
       case SHUFFLE_SENT_BEFORE_LEASE ->
@@ -213,6 +223,11 @@ class HistoryCheckerTest {
       case COMPLAINT_UNPROVEN,
           REISSUE_UNAUTHORIZED,
           REISSUE_INVALID,
+          REISSUE_LIMIT_EXCEEDED,
+          COMMITMENT_AFTER_CUT_OFF,
+          OVERDUE_INVALID,
+          VERIFIABLE_SHARE_INVALID,
+          VERIFIABLE_SHARE_UNPROVEN,
           CLOSE_CONFIRMATION_UNAUTHORIZED,
           CLOSE_CONFIRMATION_INVALID,
           EMBARGO_EXTENSION_INVALID,

@@ -148,10 +148,11 @@ final class StepVerifier {
   }
 
   private void recordFinding(CascadeStep step, Optional<VerificationException> defect) {
-    step.recordFinding(defect);
+    // The marker precedes the finding, so it exists before any thread can decrypt.
     if (defect.isEmpty()) {
       validShuffles.recordValidShuffle(steps.getSnapshot(), step.getEntry());
     }
+    step.recordFinding(defect);
   }
 
   /** Requires the sum of the equations of {@code step} and the deferred steps, or defers it too. */

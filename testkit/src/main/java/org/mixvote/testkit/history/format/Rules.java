@@ -11,14 +11,15 @@ public record Rules(
     long outageThresholdMs,
     long suspensionWindowMs,
     boolean isFirstCounterRequired,
-    long embargoTimeMs) {
+    long embargoTimeMs,
+    long commitmentLeadMs) {
   static Rules from(JsonNode manifest) {
     JsonNode timeouts = manifest.required("timeouts");
     long leaderCount = manifest.required("replicas").size() / 3 + 1L;
     long censorshipMs = timeouts.required("censorship_timeout_ms").asLong();
     long skewMs = timeouts.required("clock_skew_ms").asLong();
     if (manifest.required("format_version").asInt() == 1) {
-      return new Rules(0, false, false, Long.MAX_VALUE, 0, false, 0);
+      return new Rules(0, false, false, Long.MAX_VALUE, 0, false, 0, 0);
     }
     long roundMs = Math.max(censorshipMs, timeouts.required("round_timeout_ms").asLong());
     long tickIntervalMs = timeouts.required("tick_interval_ms").asLong();
@@ -29,7 +30,8 @@ public record Rules(
         Math.max(40_000, 2 * (skewMs + tickIntervalMs + leaderCount * roundMs)),
         manifest.requiredAt("/rules/suspension_window_ms").asLong(),
         true,
-        manifest.required("rules").optional("embargo_time").map(Rules::parseTime).orElse(0L));
+        manifest.required("rules").optional("embargo_time").map(Rules::parseTime).orElse(0L),
+        manifest.requiredAt("/rules/cascade/commitment_lead_ms").asLong());
   }
 
   public static long parseTime(JsonNode time) {

@@ -2,8 +2,10 @@ package org.mixvote.testkit.history.proof;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import java.math.BigInteger;
+import java.util.Arrays;
 import java.util.List;
 import org.bouncycastle.math.ec.ECPoint;
+import org.bouncycastle.util.BigIntegers;
 import org.mixvote.testkit.history.format.Archive;
 import org.mixvote.testkit.history.format.Bytes;
 import org.mixvote.testkit.history.format.Entry;
@@ -12,10 +14,13 @@ import org.mixvote.testkit.history.format.Group;
 import org.mixvote.testkit.history.format.Trustee;
 
 /**
- * Verifies the deals and complaints of the key ceremony. A malformed field throws, as in {@link
- * Fields}.
+ * Verifies the deals, complaints and verifiable shares of the key ceremony. A malformed field
+ * throws, as in {@link Fields}.
  */
 public record CeremonyProofs(Archive archive, List<Entry> dealEntries) {
+  private static final int SHARE_ROUND_COUNT = 128;
+  private static final int SCALAR_SIZE = 32;
+
   private record Deal(
       List<ECPoint> commitments, ECPoint ephemeralKey, List<BigInteger> encryptedShares) {
     static Deal decode(Fields body) {
@@ -53,6 +58,45 @@ public record CeremonyProofs(Archive archive, List<Entry> dealEntries) {
         .findFirst()
         .filter(entry -> provesInvalidShare(entry, complaint.getAuthor(), body))
         .isPresent();
+  }
+
+  /** Tells whether the recomputed commitments of a verifiable share hash to its challenge. */
+  public boolean isValidShareProof(Entry share) {
+    Trustee dealer = share.getAuthor();
+    byte[] statement = share.openBody().readBytes(2 + Group.POINT_SIZE);
+    Fields body = share.openBody();
+    ECPoint recipientKey = readEncryptionKey(new Trustee(dealer.role(), body.readInteger(2)));
+    ECPoint sharePoint = body.readPoint();
+    byte[] challenge = body.readBytes(32);
+    byte[][] commitments = new byte[SHARE_ROUND_COUNT][];
+    for (int index = 0; index < SHARE_ROUND_COUNT; index++) {
+      BigInteger value = body.readScalar();
+      BigInteger secret = body.readScalar();
+      ECPoint ephemeralKey = Group.GENERATOR.multiply(secret);
+      byte[] mask =
+          computeHash(
+              "verifiable-share-mask",
+              dealer,
+              statement,
+              Group.encodePoints(List.of(ephemeralKey, recipientKey.multiply(secret))));
+      byte[] opened = encodeCiphertext(ephemeralKey, value.add(Group.reduceHash(mask)));
+      byte[] unopened = encodeCiphertext(body.readPoint(), body.readScalar());
+      ECPoint valuePoint = Group.GENERATOR.multiply(value);
+      commitments[index] =
+          (challenge[index / 8] & (0x80 >> (index % 8))) == 0
+              ? Bytes.concatenate(Group.encodePoints(List.of(valuePoint)), opened, unopened)
+              : Bytes.concatenate(
+                  Group.encodePoints(List.of(valuePoint.subtract(sharePoint))), unopened, opened);
+    }
+    return Arrays.equals(
+        challenge,
+        computeHash("verifiable-share", dealer, statement, Bytes.concatenate(commitments)));
+  }
+
+  private static byte[] encodeCiphertext(ECPoint ephemeralKey, BigInteger maskedValue) {
+    return Bytes.concatenate(
+        Group.encodePoints(List.of(ephemeralKey)),
+        BigIntegers.asUnsignedByteArray(SCALAR_SIZE, maskedValue.mod(Group.ORDER)));
   }
 
   private boolean provesInvalidShare(Entry dealEntry, Trustee member, Fields complaint) {
