@@ -16,4 +16,6 @@ Each recorded share instead lists the trustee's cache markers, which hash the ve
 visible, or a share could overtake it. With a `StepVerifier` that skipped all proofs, a run on real processes gave this violation and no other.
 That run takes 21 s, so it is not in the test suite. A verifier that writes a marker for a false proof shows as `invalid_shuffle_accepted`.
 
+Nine scenarios on real processes raised no false alarm, among them restarts, a full disk, a key that runs twice, refusals and verifiable shares.
+
 **Cost.** A refused row of a rehearsal's history holds f + 1 statements.
