@@ -126,7 +126,7 @@ final class TextTargets {
   static List<FuzzTarget> listDocumentTargets() {
     return List.of(
         createJsonTarget(
-            "node.backup.BackupSummary", 1, HASH.toHex(), Role.REPLICA, 0, 1L, 1L, true, 1, 1L),
+            "node.backup.BackupSummary", 1, HASH.toHex(), Role.REPLICA, 0, 1L, 1L, true, 1, 1, 1L),
         createJsonTarget(
             "node.directory.PinnedNode",
             1,
