@@ -11,7 +11,9 @@ closing tick, so one holder suffices if its vote is needed, and f + 1 always do.
 **Rejected.** A lower outage threshold: f replicas could then suspend the polls. Putting stored postponements in the mempool during the outage:
 the tick still precedes them, and an earlier one would void a later one with its sequence number.
 
-**Limit.** A closing block that a quorum prepared before the outage may have been decided, so it stands.
+**Limit.** A closing block that a quorum prepared before the outage may have been decided, so it stands. A second tester (model) lost a postponement that only two
+replicas held. No rule can prevent that, since the other five are a quorum that need not hear of it, so `submit` now promises nothing below f + 1 holders
+(`OutageCommandTest`).
 
 **Cost.** One tick for each signed postponement can be further than the skew behind the clocks. Leaders without the postponement lose their round.
 

@@ -97,7 +97,8 @@ class OutageCommandTest {
     runBoardCommand(proposal + "./from-one-replica").assertSuccess();
     assertThat(directory.resolve("from-one-replica"))
         .hasSameBinaryContentAs(directory.resolve("postponement"));
-    runBoardCommand(submission + " --timeout 1").assertFailure(1, "pending at 1 of 4 replicas");
+    runBoardCommand(submission + " --timeout 1")
+        .assertFailure(1, "pending at 1 of 4 replicas, so the others can still close the polls");
     stopNodes();
 
     startReplicas(REPLICA_COUNT, TestElection.CLOSING_TIME.plusMinutes(2));

@@ -90,6 +90,11 @@ class SupersededProposalTest {
         .allSatisfy(text -> assertThat(text).contains("26 March 2130, 12:00 (UTC+02:00)"));
     runCommand(REPRINT + "./outdated --postponement ./early.receipt")
         .assertFailure(1, "postponement.superseded");
+
+    Files.writeString(fixture.resolvePath("registrar-0/data/reissues/postponement.receipt"), "");
+    runCommand(REPRINT + "./damaged").assertFailure(1, "is damaged; pass");
+    runCommand(REPRINT + "./repaired --postponement ./late.receipt").assertSuccess();
+    assertThat(readLetter("repaired")).contains("26 March 2130");
   }
 
   @Test

@@ -7,6 +7,9 @@ import org.mixvote.election.manifest.Manifest;
 
 /** Selects the UTC offset of a time after the manifest's close. A manifest names no region. */
 public final class LocalOffsets {
+  /** Excludes Antarctica/Troll, whose change from +02:00 would explain a time typed in UTC. */
+  private static final int MAXIMUM_CLOCK_CHANGE_SECONDS = 3600;
+
   private LocalOffsets() {}
 
   /**
@@ -19,7 +22,9 @@ public final class LocalOffsets {
         ZoneId.getAvailableZoneIds().stream()
             .map(ZoneId::of)
             .anyMatch(zone -> isLocalTime(original, zone) && isLocalTime(time, zone));
-    return (isLocal ? time : original).getOffset();
+    int changeSeconds =
+        Math.abs(time.getOffset().getTotalSeconds() - original.getOffset().getTotalSeconds());
+    return (isLocal && changeSeconds <= MAXIMUM_CLOCK_CHANGE_SECONDS ? time : original).getOffset();
   }
 
   private static boolean isLocalTime(OffsetDateTime time, ZoneId zone) {

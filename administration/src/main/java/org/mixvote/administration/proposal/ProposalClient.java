@@ -131,6 +131,13 @@ public final class ProposalClient implements AutoCloseable {
       if (holderCount == 0) {
         throw failure;
       }
+      int requiredCount = manifest.getLogIdentity().getWeakQuorumSize();
+      if (holderCount < requiredCount) {
+        throw new VerificationException(
+            "postponement.pending",
+            "the board is down. The postponement is pending at %s of %s replicas, so the others can still close the polls without it. Repeat this command until it is pending at %s, or has a receipt"
+                .formatted(holderCount, manifest.getReplicas().size(), requiredCount));
+      }
       throw new VerificationException(
           "postponement.pending",
           "the board is down. The postponement is pending at %s of %s replicas, and takes effect if the board returns before the %s closing time. Repeat this command then, for the receipt"

@@ -162,6 +162,7 @@ class ProposalTest {
     "2030-06-03T12:00+02:30, +02:00",
     "2030-10-26T12:00+01:00, +02:00",
     "2030-10-27T12:00+01:00, +01:00",
+    "2030-10-27T12:00Z, +02:00",
     "2030-10-27T12:00+02:00, +02:00"
   })
   void keepsAnotherOffsetOnlyAfterAClockChange(OffsetDateTime time, ZoneOffset expected) {

@@ -19,6 +19,7 @@ import org.mixvote.administration.registrar.ReissueHistory;
 import org.mixvote.cli.BoardOptions;
 import org.mixvote.cli.OutputOptions;
 import org.mixvote.common.Hash;
+import org.mixvote.common.MalformedDataException;
 import org.mixvote.common.VerificationException;
 import org.mixvote.election.manifest.Manifest;
 import picocli.CommandLine.Option;
@@ -111,11 +112,7 @@ public final class LetterOptions {
   private Optional<PostponementReceipt> selectPostponement(
       Manifest manifest, ReissueHistory history, int rescheduleCount, OutputOptions output)
       throws IOException {
-    Optional<Path> storedFile = history.findPostponementFile();
-    Optional<PostponementReceipt> stored =
-        storedFile.isPresent()
-            ? Optional.of(PostponementReceipt.readFile(storedFile.get(), manifest))
-            : Optional.empty();
+    Optional<PostponementReceipt> stored = readStoredPostponement(manifest, history, output);
     int storedCount = stored.map(PostponementReceipt::getRescheduleCount).orElse(0);
     if (postponementFile == null) {
       if (storedCount < rescheduleCount && format == Format.CSV) {
@@ -143,5 +140,25 @@ public final class LetterOptions {
     }
     history.recordPostponement(given.notes().formatFile(given.receipt(), manifest));
     return Optional.of(given);
+  }
+
+  private Optional<PostponementReceipt> readStoredPostponement(
+      Manifest manifest, ReissueHistory history, OutputOptions output) throws IOException {
+    Optional<Path> file = history.findPostponementFile();
+    if (file.isEmpty()) {
+      return Optional.empty();
+    }
+    try {
+      return Optional.of(PostponementReceipt.readFile(file.get(), manifest));
+    } catch (MalformedDataException | VerificationException damage) {
+      if (postponementFile == null) {
+        throw new MalformedDataException(
+            file.get() + " is damaged; pass the latest postponement's receipt with --postponement",
+            damage);
+      }
+      output.printProgress(
+          "warning: %s is damaged, so %s replaces it".formatted(file.get(), postponementFile));
+      return Optional.empty();
+    }
   }
 }
