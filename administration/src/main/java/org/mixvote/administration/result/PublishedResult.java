@@ -21,6 +21,7 @@ import org.mixvote.election.entry.Logged;
 import org.mixvote.election.json.Constraints;
 import org.mixvote.election.json.DocumentFiles;
 import org.mixvote.election.json.Json;
+import org.mixvote.election.manifest.ElectionRules;
 import org.mixvote.election.manifest.Manifest;
 import org.mixvote.election.verification.Misconduct;
 import org.mixvote.tlog.LogIdentity;
@@ -78,7 +79,7 @@ public final class PublishedResult {
           remark =
               "; of its misconduct, authors and log entries are compared, but not the explanations";
         }
-      } else if (removeLaterFindings(audited, election)) {
+      } else if (hasEarlierExporter(election) && removeLaterFindings(audited, election)) {
         remark =
             "; like an export before release 0.2.0, it lacks this report's findings of plaintexts.mismatch and on voided shuffles' verdicts";
       }
@@ -95,6 +96,11 @@ public final class PublishedResult {
     } catch (IOException | VerificationException failure) {
       return AuditCheck.ofFailure(CHECK_NAME, failure);
     }
+  }
+
+  /** Releases before 0.2.0 read only manifests up to version 2. */
+  private static boolean hasEarlierExporter(AuditedElection election) {
+    return ElectionRules.getFormatVersion(election.manifest().getRuleSettings().orElse(null)) <= 2;
   }
 
   /**

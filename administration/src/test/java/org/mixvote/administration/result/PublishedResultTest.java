@@ -99,6 +99,18 @@ class PublishedResultTest {
         "$.misconduct[0]");
   }
 
+  @Test
+  void requiresEveryFindingForAManifestOfVersion3() throws IOException {
+    hasLateFalsePlaintexts = true;
+    runElection(builder -> builder.setRuleSettings(TestElection.VERSION_3_RULE_SETTINGS));
+    assertThat(currentExport.requiredAt("/misconduct/1").asText()).contains("plaintexts.mismatch");
+
+    assertThat(compareFile(this::replaceWithCurrentExport).passed()).isTrue();
+    assertDifference(
+        file -> replaceWithCurrentExport(file).withArray("misconduct").remove(1),
+        "$.misconduct[1] is absent");
+  }
+
   private ObjectNode replaceWithCurrentExport(ObjectNode file) {
     return file.removeAll().setAll(currentExport.deepCopy());
   }
