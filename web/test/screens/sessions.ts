@@ -91,6 +91,28 @@ export function registerSessionTests(testSite: SiteTest): void {
     await waitForText(page, "after 10 minutes without input");
   });
 
+  testSite(
+    "another letter does not prolong the storage of an earlier code",
+    async (page, site) => {
+      const [first = "", second = ""] = site.board.getCodes(1);
+      const startTimeMs = Date.now();
+      async function scanLetter(elapsedSeconds: number, codes: string[]): Promise<string> {
+        await page.goto("about:blank");
+        await page.clock.setFixedTime(startTimeMs + elapsedSeconds * 1000);
+        await page.goto(site.getVoter(1, codes).url);
+        await waitForText(page, "You also need code");
+        return page.getByLabel("Code 1").inputValue();
+      }
+      await scanLetter(0, [first]);
+      await scanLetter(400, [first]);
+      assert.equal(await scanLetter(800, ["", second]), first);
+      const [cookie] = await page.context().cookies();
+      assert.ok(cookie!.expires <= Date.now() / 1000 + 201, "the pad outlasts the first code");
+      assert.equal(await scanLetter(1001, ["", "", second]), "");
+    },
+    new MockBoard(4, { registrars: ["A", "B", "C"].map((name) => ({ name })) }),
+  );
+
   testSite("a reload keeps the letter's language", async (page, site) => {
     await page.goto(`${site.getVoter(1).url}&lang=de`);
     await waitForText(page, "Die Abstimmung endet am");

@@ -16,13 +16,17 @@ interface EncryptedCodes {
   expiryTimeMs: number;
 }
 
-export function saveScannedCodes(owner: string, codes: string[]): void {
+/** If `codes` include one that was loaded from the storage, `keepsExpiry` must be true. */
+export function saveScannedCodes(owner: string, codes: string[], keepsExpiry: boolean): void {
   const plaintext = new TextEncoder().encode(JSON.stringify(codes));
-  const expiryTimeMs = Date.now() + LIFETIME_SECONDS * 1000;
+  const timeMs = Date.now();
+  const expiryTimeMs = keepsExpiry
+    ? (readEncryptedCodes()?.expiryTimeMs ?? timeMs)
+    : timeMs + LIFETIME_SECONDS * 1000;
   accessStorage(() => {
     const pad = crypto.getRandomValues(new Uint8Array(plaintext.length));
     const ciphertext = hex.encode(applyPad(plaintext, pad));
-    writePadCookie(hex.encode(pad), LIFETIME_SECONDS);
+    writePadCookie(hex.encode(pad), Math.floor((expiryTimeMs - timeMs) / 1000));
     localStorage.setItem(STORAGE_KEY, JSON.stringify({ owner, ciphertext, expiryTimeMs }));
   });
   expireScannedCodes();

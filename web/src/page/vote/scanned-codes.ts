@@ -14,7 +14,8 @@ export function combineScannedCodes(election: Election, parameters: URLSearchPar
   const codes = election.manifest.registrars.map(
     (_, index) => linkedCodes[index] || earlierCodes[index] || "",
   );
-  if (codes.includes("")) saveScannedCodes(owner, codes);
+  const hasEarlierCode = codes.some((code, index) => code && !linkedCodes[index]);
+  if (codes.includes("")) saveScannedCodes(owner, codes, hasEarlierCode);
   else deleteScannedCodes();
   return codes;
 }
