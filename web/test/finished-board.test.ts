@@ -74,3 +74,22 @@ test("one replica's claim of an outcome does not hide a rollback", async (contex
   const board = connectClient(context, [shortLog, openLog, openLog]);
   assert.equal((await runTimers(context, checkReceipt(board, counted))).status, "contradicted");
 });
+
+test("the query of a shorter finished log is repeated after a lost connection", async (context) => {
+  const { shortLog, counted } = createCopies();
+  const board = connectClient(context, [shortLog, shortLog, shortLog, shortLog]);
+  const navigator = { onLine: true };
+  Object.defineProperty(globalThis, "navigator", { value: navigator, configurable: true });
+  const sendRequest = globalThis.fetch;
+  let hasDisconnected = false;
+  globalThis.fetch = (url) => {
+    if (!hasDisconnected && String(url).includes("/credentials/0?")) {
+      hasDisconnected = true;
+      navigator.onLine = false;
+      setTimeout(() => (navigator.onLine = true), 500);
+    }
+    return navigator.onLine ? sendRequest(url) : Promise.reject(new TypeError("offline"));
+  };
+  assert.equal((await runTimers(context, checkReceipt(board, counted))).status, "counted");
+  assert.ok(hasDisconnected);
+});

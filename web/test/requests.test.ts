@@ -5,7 +5,9 @@ import { setImmediate } from "node:timers/promises";
 import { Board } from "../src/client/board";
 import { waitFor } from "../src/client/http";
 import { ReplicaPool } from "../src/client/replicas";
+import type { Status } from "../src/client/status";
 import { fetchSchedule, StatusWatcher } from "../src/client/status-watcher";
+import { convertToProblem } from "../src/page/problem";
 import { createVoterTasks } from "../src/page/voter/tasks";
 import { MockBoard } from "./mock/board";
 
@@ -64,7 +66,13 @@ function startNetwork(context: TestContext, getBehavior: Behavior = () => undefi
     const view = await runUntilSettled(watcher.refreshView());
     return { ...view, replicaIndexes: requests.splice(0).map(({ replicaIndex }) => replicaIndex) };
   }
-  return { mock, requests, pollStatus, castVote: () => runUntilSettled(castVote()) };
+  return {
+    mock,
+    requests,
+    pollStatus,
+    runUntilSettled,
+    castVote: () => runUntilSettled(castVote()),
+  };
 }
 
 test("a voter contacts f + 1 replicas, and casts once to the fastest", async (context) => {
@@ -157,3 +165,69 @@ test("a watcher that starts during an outage recovers, and its turnout never dec
   mock.alterStatus = (status) => ({ ...status, turnout: { voter_count: 0, history: [] } });
   assert.equal((await pollStatus()).status?.turnout.voter_count, 1);
 });
+
+const MIXER = { role: "mixer", index: 0 } as const;
+const RESULT = {
+  outcome: "certified",
+  counted_ballot_count: 0,
+  invalid_ballot_count: 0,
+  tally: {},
+} as const;
+const FALSE_FIELDS: Record<string, Partial<Status>> = {
+  turnout: { turnout: { voter_count: 9, history: [] } },
+  exclusion: { trustees: [{ node: MIXER, commitment: "accepted", cascade: "excluded" }] },
+  "rejected commitment": { trustees: [{ node: MIXER, commitment: "rejected", cascade: "absent" }] },
+  "rejected shuffle": { cascade: [{ node: MIXER, start_time_ms: 1, outcome: "rejected" }] },
+  accusation: { cascade: [{ node: MIXER, start_time_ms: 1, outcome: "accepted", evidence: "x" }] },
+};
+
+for (const [name, fields] of Object.entries(FALSE_FIELDS)) {
+  for (const stage of ["closed", "counted"] as const) {
+    test(`f replicas cannot show a false ${name} for a ${stage} election`, async (context) => {
+      const { mock, pollStatus } = startNetwork(context);
+      mock.stage = stage;
+      mock.alterStatus = (status) => ({
+        ...status,
+        result: stage === "counted" ? RESULT : undefined,
+        ...(status.replica.index < 2 && fields),
+      });
+      const { status, condition } = await pollStatus();
+      assert.equal(condition, "live");
+      assert.ok(status!.replica.index >= 2, "the page shows a false document");
+    });
+  }
+}
+
+test("any f + 1 finished logs of different lengths show the result", async (context) => {
+  const { mock, pollStatus } = startNetwork(context, (index) => (index < 3 ? undefined : Infinity));
+  mock.stage = "counted";
+  mock.alterStatus = (status) => {
+    const { index } = status.replica;
+    return {
+      ...status,
+      result: RESULT,
+      board_time_ms: index * 3_600_000,
+      replica: { ...status.replica, log_size: 10 + index },
+      turnout: { voter_count: 0, history: [{ time_ms: index, voter_count: 0 }] },
+      trustees: [Object.assign({ decrypted: index > 0 }, status.trustees[0])],
+    };
+  };
+  assert.deepEqual((await pollStatus()).status?.result, RESULT);
+});
+
+for (const [mismatchCount, expectedKey] of [
+  [1, "error.interrupted"],
+  [2, "error.interrupted"],
+  [5, "error.manifest.id"],
+  [7, "error.manifest.id"],
+] as const) {
+  test(`another manifest from ${mismatchCount} of 7 replicas is ${expectedKey}`, async (context) => {
+    const { runUntilSettled } = startNetwork(context, (index) =>
+      index < mismatchCount ? undefined : Infinity,
+    );
+    await assert.rejects(runUntilSettled(Board.connect(new Uint8Array(32), URLS)), (error) => {
+      assert.equal(convertToProblem(error).key, expectedKey);
+      return true;
+    });
+  });
+}

@@ -3,7 +3,14 @@ import { test } from "node:test";
 import { selectStatus, type Status } from "../src/client/status";
 
 function createStatus(phase: Status["phase"], timeMs: number): Status {
-  return { phase, board_time_ms: timeMs } as Status;
+  const status: Partial<Status> = {
+    phase,
+    board_time_ms: timeMs,
+    turnout: { voter_count: 0, history: [] },
+    trustees: [],
+    cascade: [],
+  };
+  return status as Status;
 }
 
 test("one replica can neither announce a phase nor win with its board time", () => {

@@ -30,7 +30,7 @@ import {
   type Statement,
 } from "../protocol/statement";
 import { parseJson } from "./http";
-import { ReplicaPool } from "./replicas";
+import { type QueryError, ReplicaPool } from "./replicas";
 
 const RETRACTION_TIMEOUT_MS = 5000;
 const ENTRY_TIME_TIMEOUT_MS = 8000;
@@ -77,15 +77,20 @@ export class Board {
 
   static async connect(electionId: Uint8Array, replicaUrls: string[]): Promise<Board> {
     const replicas = new ReplicaPool(replicaUrls);
-    const election = await replicas.runQuery({
-      path: "/manifest.json",
-      handleResponse({ status, body }) {
-        requireCheck(status === 200, "response", `status is ${status}, expected 200`);
-        return decodeElection(body, electionId);
-      },
-      isPermanentError: (error) =>
-        error instanceof VerificationError && error.check === "manifest.id",
-    });
+    const election = await replicas
+      .runQuery({
+        path: "/manifest.json",
+        handleResponse({ status, body }) {
+          requireCheck(status === 200, "response", `status is ${status}, expected 200`);
+          return decodeElection(body, electionId);
+        },
+        isPermanentError: isManifestMismatch,
+      })
+      .catch((error: QueryError) => {
+        // Without the manifest f is unknown, so another election takes a majority of the addresses.
+        const mismatches = error.errors.filter(isManifestMismatch);
+        throw mismatches.length > replicaUrls.length / 2 ? mismatches[0] : error;
+      });
     return new Board(election, replicas);
   }
 
@@ -195,7 +200,9 @@ export class Board {
     return new Promise<Receipt | Agreement>((resolve, reject) => {
       let finalAnswer: Promise<void> | undefined;
       const startFinalRequest = () => {
-        finalAnswer ??= this.requestFinalAnswer({ ...request, signal }).then(resolve, () => {});
+        finalAnswer ??= this.requestFinalAnswer({ ...request, signal }).then(resolve, () => {
+          finalAnswer = undefined;
+        });
       };
       this.sendQuery({ ...request, signal }, startFinalRequest).then(resolve, reject);
     }).finally(() => controller.abort());
@@ -314,6 +321,10 @@ export class Board {
   private recordCheckpoint(base: Checkpoint, checkpoint: Checkpoint): void {
     if (base === this.newestCheckpoint) this.newestCheckpoint = checkpoint;
   }
+}
+
+function isManifestMismatch(error: unknown): boolean {
+  return error instanceof VerificationError && error.check === "manifest.id";
 }
 
 function getContent<T extends Content["type"]>(

@@ -128,14 +128,28 @@ export function isAvailable({ phase, replica }: Status): boolean {
   return phase === "finished" || replica.availability === "ready";
 }
 
+export function hasClosed({ phase }: Status): boolean {
+  return PHASES.indexOf(phase) >= PHASES.indexOf("mixing");
+}
+
+function listExclusions({ trustees, cascade }: Status): TrusteeId[][] {
+  return [
+    trustees.filter((trustee) => trustee.commitment === "rejected"),
+    trustees.filter((trustee) => trustee.cascade === "excluded"),
+    cascade.filter((step) => step.outcome === "rejected" || step.evidence),
+  ].map((items) => items.map((item) => item.node));
+}
+
 /** Returns the part of a document that the page shows only if f + 1 replicas report it. */
-export function getClaim({ phase, open_time_ms, close_time_ms, result, waiting }: Status): string {
+export function getClaim(status: Status): string {
+  const { phase, open_time_ms, close_time_ms, result, waiting, turnout } = status;
   return JSON.stringify([
     phase,
     open_time_ms,
     close_time_ms,
-    result,
-    result && waiting.since_time_ms,
+    hasClosed(status) && [turnout.voter_count, listExclusions(status)],
+    // Entries after the outcome change only a trustee's `decrypted`, which the schema drops.
+    result && [result, waiting.since_time_ms, status.trustees, status.cascade],
   ]);
 }
 

@@ -39,10 +39,7 @@ export function explainFailure(isConnected: boolean): MessageKey {
 
 export function convertToProblem(error: unknown): Problem {
   if (error instanceof Problem) return error;
-  if (error instanceof QueryError)
-    return new Problem(
-      error.errors.map(findMessage).find(Boolean) ?? explainFailure(error.isConnected),
-    );
+  if (error instanceof QueryError) return new Problem(explainFailure(error.isConnected));
   return new Problem(findMessage(error) ?? "error.unexpected");
 }
 

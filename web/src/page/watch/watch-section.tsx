@@ -1,5 +1,5 @@
 import { useState } from "preact/hooks";
-import type { Status } from "../../client/status";
+import { hasClosed, type Status } from "../../client/status";
 import { STALE_AGE_MS, type StatusView } from "../../client/status-watcher";
 import { hex } from "../../protocol/encoding";
 import type { Election } from "../../protocol/manifest";
@@ -31,10 +31,6 @@ const STEP_INDEXES = {
   finished: 4,
 };
 const MAXIMUM_NAME_COUNT = 3;
-
-function hasClosed({ phase }: Status): boolean {
-  return STEP_INDEXES[phase] >= STEP_INDEXES.mixing;
-}
 
 /** Only a live status makes its phase the heading. */
 function describeView(view: StatusView | undefined, isPaused: boolean): [MessageKey, MessageKey?] {
