@@ -13,6 +13,7 @@ import {
 import type { BoardSource } from "./source";
 
 const MAXIMUM_CHUNK_BYTE_COUNT = 2 ** 20;
+const MAXIMUM_DESCRIPTOR_BYTE_COUNT = 2 ** 20;
 
 export interface BlobDimensions {
   recordSize: number;
@@ -77,7 +78,7 @@ export async function readBlob(source: BoardSource, reference: BlobReference): P
   const header = encodeDescriptorHeader(reference);
   const descriptorByteCount = header.length + HASH_BYTE_COUNT * chunks.length;
   const [descriptorPath, ...chunkPaths] = listBlobPaths(reference);
-  const descriptor = await source.readFile(descriptorPath!, descriptorByteCount);
+  const descriptor = await source.readFile(descriptorPath!, MAXIMUM_DESCRIPTOR_BYTE_COUNT);
   const reader = new ByteReader(descriptor);
   requireCheck(
     hex.encode(computeHash(descriptor)) === id &&

@@ -9,6 +9,7 @@ import java.util.Collection;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
+import org.mixvote.audit.source.DirectoryCopy;
 import org.mixvote.audit.source.ResourceException;
 import org.mixvote.audit.source.TiledLog;
 import org.mixvote.common.Directories;
@@ -69,7 +70,11 @@ public final class ArchiveInventory {
                 () ->
                     new ResourceException(
                         "file.unexpected", file + ": the file does not belong to the board"));
-    if (!hasContent(file, tileFile.computeContent(log))) {
+    byte[] expectedBytes = tileFile.computeContent(log);
+    byte[] bytes =
+        new DirectoryCopy(directory)
+            .readBytes(directory.relativize(file).toString(), expectedBytes.length);
+    if (!Arrays.equals(bytes, expectedBytes)) {
       throw new ResourceException(
           "log.tile", file + ": the partial tile is not a prefix of the certified tile");
     }

@@ -3,11 +3,13 @@ package org.mixvote.client.audit;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
 import java.util.List;
 import org.mixvote.client.audit.SampleElection.ArchiveEdit;
 import org.mixvote.common.Directories;
 import org.mixvote.common.Hash;
 import org.mixvote.tlog.BoardPaths;
+import org.mixvote.tlog.blob.BlobDescriptor;
 
 /** Unusual and damaged directories of one valid election. */
 final class DirectorySamples {
@@ -51,6 +53,28 @@ final class DirectorySamples {
         createSample(
             "oversized-chunk",
             board -> Files.write(board.resolve(CHUNK_PATH), new byte[1000]),
+            "file.size"),
+        createSample(
+            "extended-descriptor",
+            board ->
+                Files.write(
+                    board.resolve(BoardPaths.getDescriptorPath(ROLL_ID)),
+                    new byte[1],
+                    StandardOpenOption.APPEND),
+            "blob.descriptor"),
+        createSample(
+            "oversized-descriptor",
+            board ->
+                Files.write(
+                    board.resolve(BoardPaths.getDescriptorPath(ROLL_ID)),
+                    new byte[BlobDescriptor.MAXIMUM_BYTE_COUNT + 1]),
+            "file.size"),
+        createSample(
+            "oversized-earlier-tile",
+            board ->
+                Files.write(
+                    Files.createDirectories(board.resolve("tile/0/000.p")).resolve("1"),
+                    new byte[33]),
             "file.size"),
         createSample(
             "empty-checkpoint",
