@@ -135,6 +135,14 @@ export function registerVotingTests({ cluster, testInBrowser }: Fixture): void {
     assert.deepEqual(await readStorage(page), []);
     assert.equal(ballots.size, 1);
 
+    const output = await runCommand([
+      "receipt",
+      "check",
+      trackingUrl,
+      `--election-id=${cluster.electionId}`,
+      `--replica=${cluster.board.replicas.urls.join()}`,
+    ]);
+    assert.match(output, /of voter 0 is saved/);
     await page.goto(trackingUrl);
     await inspectScreen(page, "check", "Check your receipt");
     await page.getByLabel("Voter number").fill("0");
@@ -175,19 +183,21 @@ export function registerVotingTests({ cluster, testInBrowser }: Fixture): void {
     await inspectScreen(secondPage, "opening", fingerprint);
     assert.deepEqual(await secondPage.locator(".answers strong").allInnerTexts(), ["No", "Blank"]);
     await secondPage.close();
-    const output = await runCommand(
-      [
-        "challenge",
-        "--json",
-        `--election-id=${cluster.electionId}`,
-        `--replica=${cluster.board.replicas.urls.join()}`,
-      ],
-      await readValue(page, "Test code"),
-    );
-    assert.deepEqual(JSON.parse(output), {
-      fingerprint,
-      answers: [{ question: "bridge", choice: "no" }, { question: "transit" }],
-    });
+    for (const input of [await readValue(page, "Test code"), await scanQrCode(page)]) {
+      const output = await runCommand(
+        [
+          "challenge",
+          "--json",
+          `--election-id=${cluster.electionId}`,
+          `--replica=${cluster.board.replicas.urls.join()}`,
+        ],
+        input,
+      );
+      assert.deepEqual(JSON.parse(output), {
+        fingerprint,
+        answers: [{ question: "bridge", choice: "no" }, { question: "transit" }],
+      });
+    }
 
     await clickButton(page, "Encrypt again");
     await waitForText(page, "Review your ballot");

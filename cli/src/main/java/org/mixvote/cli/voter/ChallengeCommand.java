@@ -35,7 +35,7 @@ public final class ChallengeCommand implements Callable<Integer> {
   public Integer call() throws IOException {
     // The code reveals a choice, so it is not an argument that a shell would record.
     output.printProgress("Test code:");
-    String code = Objects.requireNonNullElse(IO.readln(), "");
+    String code = PageLinks.extractCode(Objects.requireNonNullElse(IO.readln(), ""), "opening");
     return board.runWithClient(
         (manifest, client) -> {
           BallotContext context = Futures.await(client.fetchBallotContext(board.getTimeout()));

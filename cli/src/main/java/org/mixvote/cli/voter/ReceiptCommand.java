@@ -99,7 +99,7 @@ public final class ReceiptCommand {
       }
       TrackingCode code;
       try {
-        code = TrackingCode.parse(receiptArgument);
+        code = TrackingCode.parse(PageLinks.extractCode(receiptArgument, "tracking"));
       } catch (MalformedDataException exception) {
         if (receiptArgument.matches(".*[./].*")) {
           throw new NoSuchFileException(receiptArgument);

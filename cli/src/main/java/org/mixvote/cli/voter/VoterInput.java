@@ -43,7 +43,7 @@ final class VoterInput {
               /* introduction= */ "",
               "Code from " + registrar.name(),
               /* isSecret= */ true,
-              VoterCode::parse));
+              VoterInput::parseCode));
     }
     return codes;
   }
@@ -60,8 +60,12 @@ final class VoterInput {
                 "has %s lines, expected %s: one code from each registrar"
                     .formatted(lines.size(), manifest.getRegistrars().size()));
           }
-          return lines.stream().map(VoterCode::parse).toList();
+          return lines.stream().map(VoterInput::parseCode).toList();
         });
+  }
+
+  private static VoterCode parseCode(String text) {
+    return VoterCode.parse(PageLinks.extractCode(text, "code"));
   }
 
   /**

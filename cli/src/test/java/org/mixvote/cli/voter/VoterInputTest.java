@@ -101,6 +101,17 @@ class VoterInputTest {
     assertThat(readAnswers(new ScriptedInput(true), "route=a")).containsExactly(1);
   }
 
+  @Test
+  void takesTheCodeFromALettersLink() throws IOException {
+    String code = "Z16Q-P17R-XNR9-SJ3C-0ZY9-9R4T";
+    String link = "https://vote.example.org/#election=00&lang=de&voter=7&code=&code=" + code;
+    Manifest manifest = new TestElection(1, 1, 1).getManifest();
+
+    assertThat(new VoterInput(manifest, new ScriptedInput(false, link, code)).promptForCodes())
+        .map(parsed -> parsed.exposeText())
+        .containsOnly(code);
+  }
+
   private static List<Integer> readAnswers(LineInput input, String... givenAnswers)
       throws IOException {
     Manifest manifest =
