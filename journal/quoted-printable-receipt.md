@@ -14,7 +14,8 @@ platform has a decoder, so each has one regular expression. The result is verifi
 `=3D`: a link beside a plain receipt can have it.
 
 **Multipart mail.** A second tester (model) had a mail refused whose HTML part repeats the receipt. Both readers now accept repetitions
-of one entry's receipt, and count an equal signature line once. A base64 body is not decoded, since that takes a mail parser: the
+of one entry's receipt, and count an equal signature line once. Demanding an exact repetition made the page refuse mails with
+an encoded HTML part, as a third tester (model) found, so only a second readable receipt that differs is refused. A base64 body is not decoded, since that takes a mail parser: the
 commands and the page say to use the receipt file itself.
 
 **Cost.** None.

@@ -22,6 +22,7 @@ test("a receipt survives editors and mail programs", () => {
     ),
     Buffer.from(`https://example.org/?a=3D\n${receipt}`),
     Buffer.from(receipt.repeat(2)),
+    Buffer.from(`${receipt}<pre>${receipt.replaceAll("=", "=3D").replace(/.{50}/g, "$&=\n")}`),
     Buffer.from(`${receipt}--part\n<div>${receipt.replaceAll("\n", "<br>")}`),
     Buffer.from(`Grüße,\n\n${receipt}\n-- \nSent from my phone`),
   ];

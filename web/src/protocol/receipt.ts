@@ -25,7 +25,6 @@ export interface Receipt {
 /** A ballot's receipt without white space. Every field but the two numbers has a fixed length. */
 const COMPACT_RECEIPT =
   /c2sp\.org\/tlog-proof@v1extra(.{356})index(\d{1,15}?)((?:[^=]{43}=){0,64}?)(mixvote\/v1\/[0-9a-f]{64})(\d{1,15}?)([^=]{43}=)/;
-const COMPACT_START = "c2sp.org/tlog-proof@v1extra";
 const COMPACT_SIGNATURE = /(mixvote\/replica\/\d{1,2}?)([^=]{91}=)/g;
 
 /** RFC 2045. It would remove a plain receipt's base64 padding, so the plain form is tried first. */
@@ -45,9 +44,9 @@ export function decodeReceiptFile(bytes: Uint8Array): string {
       .find((candidate) => COMPACT_RECEIPT.test(candidate)) ?? "";
   const [, entry, logIndex, proof = "", origin, size, root] = COMPACT_RECEIPT.exec(symbols) ?? [];
   if (!entry) return `${decodeUtf8(bytes).replaceAll("\r\n", "\n").trim()}\n`;
-  // A mail can repeat the receipt, in its HTML part or a quotation.
+  // A mail can repeat the receipt, in a quotation or, possibly unreadable, in its HTML part.
   requireCheck(
-    !symbols.replaceAll(COMPACT_START + entry, "").includes(COMPACT_START),
+    [...symbols.matchAll(new RegExp(COMPACT_RECEIPT, "g"))].every((other) => other[1] === entry),
     "encoding",
     "the file has more than one receipt",
   );

@@ -45,6 +45,8 @@ class ReceiptFileTest {
             encodeQuotedPrintable("Für Ann:\n" + receipt.replaceAll("(?m)^", "> ")),
             "https://example.org/?a=3D\n" + receipt,
             receipt.repeat(2),
+            receipt + encodeQuotedPrintable("<pre>" + receipt),
+            receipt + "<pre>" + receipt.replace("+", "&#43;"),
             encodeQuotedPrintable(receipt + "--part\n<div>" + receipt.replace("\n", "<br>")),
             "Dear Ann,\n\n" + receipt + "\n-- \nSent from my phone");
     return Stream.concat(
@@ -64,7 +66,7 @@ class ReceiptFileTest {
         .isInstanceOf(VerificationException.class);
     assertThatThrownBy(() -> readReceipt(receipt.substring(0, 600).getBytes(UTF_8)))
         .hasMessageContaining("is missing");
-    String otherReceipt = receipt.replace("extra ", "extra AAAA");
+    String otherReceipt = receipt.replace("index 119", "index 118");
     assertThatThrownBy(() -> readReceipt((receipt + otherReceipt).getBytes(UTF_8)))
         .hasMessageContaining("more than one receipt");
     assertThatThrownBy(() -> readReceipt(new byte[10])).hasMessageContaining("has no line");

@@ -55,8 +55,15 @@ public final class ReceiptFiles {
                             ? "a part of the receipt is missing or altered"
                             : "has no line \"c2sp.org/tlog-proof@v1\"; if it is a saved mail, save its attachment or text instead"));
     MatchResult fields = matchFields(symbols).orElseThrow();
-    // A mail can repeat the receipt, in its HTML part or a quotation.
-    if (symbols.replace(START + fields.group("entry"), "").contains(START)) {
+    // A mail can repeat the receipt, in a quotation or, possibly unreadable, in its HTML part.
+    if (Stream.of(symbols.split(START, -1))
+        .skip(1)
+        .map(FIELDS::matcher)
+        .filter(Matcher::lookingAt)
+        .anyMatch(
+            other ->
+                Stream.of("origin", "index")
+                    .anyMatch(name -> !other.group(name).equals(fields.group(name))))) {
       throw new MalformedDataException("has more than one receipt");
     }
     StringBuilder text =
