@@ -2,6 +2,7 @@ package org.mixvote.replica;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.catchThrowable;
 import static org.mixvote.replica.LocalElection.TIMEOUT;
 
 import java.io.IOException;
@@ -13,8 +14,10 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeoutException;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -24,6 +27,7 @@ import org.mixvote.client.voting.VoterClient;
 import org.mixvote.common.Hash;
 import org.mixvote.crypto.ballot.Ballot;
 import org.mixvote.election.entry.BallotEntry;
+import org.mixvote.transport.Futures;
 import org.mixvote.transport.http.HttpEndpoint;
 import org.mixvote.transport.http.Response;
 import org.mixvote.trustee.node.ResourceStack;
@@ -38,6 +42,8 @@ class OverloadTest {
 
   /** More than the public listener's limit on downloads. */
   private static final int SLOW_CLIENT_COUNT = 70;
+
+  private static final String DISCONNECTED = "disconnected";
 
   @Test
   void castingSurvivesInvalidBallotsLookupsSlowClientsAndDownloads(@TempDir Path directory)
@@ -72,18 +78,33 @@ class OverloadTest {
       assertThat(casts)
           .extracting(CompletableFuture::join)
           .hasOnlyElementsOfType(CastOutcome.Saved.class);
-      List<String> errors = flood.stream().map(LocalElection::getError).toList();
+      List<String> errors = flood.stream().map(OverloadTest::getOutcome).toList();
       assertThat(Set.copyOf(errors))
           .contains("503 overloaded")
-          .isSubsetOf("503 overloaded", "422 invalid_signature", "404 absent", "none");
+          .isSubsetOf(
+              "503 overloaded", "422 invalid_signature", "404 absent", "none", DISCONNECTED);
       ElectionStatus status = client.fetchStatus(TIMEOUT).join();
       assertThat(status.turnout().ballotCount()).isEqualTo(VOTER_COUNT);
+      Map<String, Long> counters = status.replica().counters();
+      long disconnectedCount = Collections.frequency(errors, DISCONNECTED);
+      // A flooder that lacks the CPU to read a large response within 1 s loses that connection.
+      if (counters.get("refused_connections.slow_transfer") == 0) {
+        assertThat(disconnectedCount).isZero();
+      }
+      long refusedCount = Collections.frequency(errors, "503 overloaded");
       assertThat(
               Stream.of("ballot", "lookup", "credential_range")
-                  .mapToLong(name -> status.replica().counters().get("refused_requests." + name))
+                  .mapToLong(name -> counters.get("refused_requests." + name))
                   .sum())
-          .isEqualTo(Collections.frequency(errors, "503 overloaded"));
+          .isBetween(refusedCount, refusedCount + disconnectedCount);
     }
+  }
+
+  private static String getOutcome(CompletableFuture<Response> response) {
+    Throwable failure = catchThrowable(() -> Futures.await(response));
+    return failure instanceof IOException && !(failure.getCause() instanceof TimeoutException)
+        ? DISCONNECTED
+        : LocalElection.getError(response);
   }
 
   /** Opens connections that stop within a request, and others that never read their downloads. */
