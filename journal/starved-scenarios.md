@@ -16,4 +16,7 @@ No failure was reproduced, so none is fixed. The VM was less busy in the later r
 A rejoin is allowed 21 s in the third scenario. In its first run the two replicas needed about 10 s to start, and 2 and 6 s more to vote, so
 slower cores can exceed that time without a defect.
 
+`replica-full-and-corrupted-disks` later failed once more on 4 cores, and its logs were kept. Of the 18 s allowed, the restarted JVM took 13.6 s to reach its first
+peer and 5.2 s to catch up, so it voted 0.8 s late. Nothing hung. The scenario is unchanged.
+
 **Left.** A flooding replica's ballots pass the cryptographic checks before the state rejects them, and so keep up to two threads of each peer busy.

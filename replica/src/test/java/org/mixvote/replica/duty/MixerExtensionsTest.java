@@ -13,6 +13,7 @@ import java.util.List;
 import java.util.function.BooleanSupplier;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import org.mixvote.election.manifest.CascadeSettings;
 import org.mixvote.election.manifest.Committee;
 import org.mixvote.election.manifest.Manifest;
@@ -126,6 +127,15 @@ class MixerExtensionsTest {
     }
 
     assertThat(measureWaitMs(VIEW_INTERVAL_MS)).isEqualTo(GRACE_MS);
+  }
+
+  @Test
+  @ExpectedToFail("A replica does not learn that the others still receive the mixer's heartbeats")
+  void failureOfOneLinkDoesNotLetAReplicaReplaceAMixer() {
+    replicaCount = 7;
+    awaitAbsentMixer();
+
+    assertThat(measureWaitMs(VIEW_INTERVAL_MS)).isGreaterThan(GRACE_MS + 5000);
   }
 
   @Test
