@@ -34,7 +34,7 @@ against false rejections. It was learnt from the first 1,000 rows, damaged ones 
 | `ExclusionCheck` searches an excluded row for a value that the filter selects, in another cell or joined to its neighbour | A finding at any share of damaged rows, unless that column holds such values too or the other rows contradict the shift |
 | `ShiftDetector` scores each shift by how much more common the moved values and shapes are in their new columns. Alone, that gives a warning | A selected row is not rejected for its values if the list's usual row is short, or if it has the usual cell count |
 | `ShiftedRows` rejects a cell count if the list is of fixed width and most rows with that count show three mismatches | A clean row is rejected only if it deviates from a fixed-width list and also looks shifted |
-| Rows are compared within blocks of 1,000, and again without the suspects | A sorted list's changing values are learnt, and damaged rows do not confirm each other |
+| Rows are compared within blocks of 1,000, and again without the suspects | A block is a sample of the whole list, and damaged rows do not confirm each other |
 
 **Undecidable.** Each of these texts is both a clean and a damaged list, so no reader can report only the damaged one.
 
@@ -45,27 +45,29 @@ against false rejections. It was learnt from the first 1,000 rows, damaged ones 
 | `Way 2, Rear,Bern` under `street,city,birthplace` | The city Rear, after a space | The unquoted street `Way 2, Rear` |
 | Every row ends like `3000,Y,N,` under `city,zip,Status,before` | Odd cities and postal codes | Every row lacks a cell; only the headers' meaning could tell |
 
-The second and third get a warning; two tests had demanded a rejection, which the clean reading forbids. The first has no evidence at all, and
+The second and third get a warning, unless 90% of the rows have the header's count and this one has not; two tests had demanded a rejection, which the clean reading forbids. The first has no evidence at all, and
 `findsASplitCityInAListThatOmitsEmptyCells` stays an expected failure.
 
 **Still missed, although a person could see some of it.** A shift that most rows share; a separator missing after the last printed cell (`Bernde`); and
 a frequent fragment without a leading space that lands in an unused column.
+A single voter is excluded without a finding if a cell is missing among columns with the same values, and empty cells are omitted (`findsAMissingCellAmongColumnsWithTheSameValues`).
 
 **Failed on the way.** Removing suspects made a clean minority look unknown in the second pass, so after a known value only moves in used columns count.
 Warning of every tie in a row of another count gave 3,156 warnings in 12,076 clean rows of mixed counts. Two mismatches rejected a row of a clean list of three.
 
-**Measured** on seeds 1000 to 1299 of `GeneratedList`, which were not used for tuning, each clean and with four kinds of damage in 1% to 100% of its rows.
+**Measured** after the [fixes of the redesign's regressions](import-row-order.md), on seeds 1000 to 1299 of `GeneratedList`, which were not used for tuning, each clean and with four kinds of damage in 1% to 100% of its rows.
 
 | Rows | `c8ae316` | Now |
 | --- | --- | --- |
-| Clean, rejected although `194d8c7` accepts or excludes them, of 90,572 | 31 | 0 |
-| Clean, with a new warning | | 153 |
-| Eligible with a shifted status, and without a finding, of 44,001 | 12,182 | 27, in one list whose every row is damaged, with three columns of 0 and 1 |
-| A changed envelope without a finding, at 1% or 10% damage, of 5,130 | 1,123 | 278, of which `c8ae316` found 46 |
+| Clean, rejected although `194d8c7` accepts or excludes them, of 90,572 | 31 | 4, all among those 31 |
+| Clean, with a new warning | | 129 |
+| Eligible with a shifted status, and without a finding, of 44,001 | 12,182 | 24, in one list whose every row is damaged, with three columns of 0 and 1 |
+| A changed envelope without a finding, at 1% or 10% damage, of 5,130 | 1,123 | 275, of which `c8ae316` found 44 |
+| Of these 5,130, rejected | 3,603 | 2,635 |
 
 At 70% and 100% damage, both miss a large part of the envelopes, and the redesign misses more of those with a missing cell or separator.
 
 **Cost.** Many damaged rows that were rejected now get a warning, and the code is longer. A list that omits empty cells and has a previous status after
-the status can get a warning for each excluded row. 400,000 rows took 29 s with and without empty cells, against 31 s and 26 s (one run each, on 2 shared cores).
+the status can get a warning for each excluded row.
 
 **Tests.** `ShiftedRowsTest` on lists from `GeneratedList`; `RowStructureTest#findsEverySplitAddressHoweverFrequent` and `#findsAMissingCellInAListThatOmitsEmptyCells`.

@@ -3,12 +3,14 @@ package org.mixvote.administration.voters;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** Counts the values and shapes in each column of some rows. */
 final class ColumnProfile {
   private static final double UNSEEN_VALUE_COUNT = 0.5;
   private static final double UNSEEN_SHAPE_COUNT = 0.05;
+  private static final double MAXIMUM_RARE_SHARE = 0.005;
 
   /** An empty cell is ordinary in a column that has at least this share of them. */
   private static final double ORDINARY_EMPTY_SHARE = 0.05;
@@ -36,6 +38,17 @@ final class ColumnProfile {
 
   boolean hasShape(int shape, int columnIndex) {
     return hasColumn(columnIndex) && countShape(shape, columnIndex) > 0;
+  }
+
+  /** Tests whether shapes similar to that of {@code value} are not rare in the column. */
+  boolean hasSimilarValues(String value, int columnIndex) {
+    int shape = RowFeatures.computeShape(value);
+    return hasColumn(columnIndex)
+        && IntStream.range(0, RowFeatures.SHAPE_COUNT)
+                .filter(other -> RowFeatures.areSimilarShapes(shape, other))
+                .map(other -> countShape(other, columnIndex))
+                .sum()
+            > MAXIMUM_RARE_SHARE * rows.size();
   }
 
   /** Tests whether most of the column's values differ, and most have this {@code shape}. */

@@ -92,7 +92,12 @@ final class RowFeatures {
     }
   }
 
-  private static int computeShape(String cell) {
+  /** Tests whether the shapes agree in having letters, and in having digits. */
+  static boolean areSimilarShapes(int shape, int otherShape) {
+    return ((shape ^ otherShape) & (HAS_TEXT | HAS_LETTER | HAS_DIGIT)) == 0;
+  }
+
+  static int computeShape(String cell) {
     int shape = cell.isEmpty() ? EMPTY_SHAPE : HAS_TEXT;
     for (int index = 0; index < cell.length(); index++) {
       char character = cell.charAt(index);

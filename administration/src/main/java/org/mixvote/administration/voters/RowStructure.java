@@ -8,18 +8,24 @@ import org.mixvote.administration.input.CsvReader;
 import org.mixvote.administration.voters.ShiftedRows.Finding;
 import org.mixvote.common.MalformedDataException;
 
-/** Checks that the cells of some consecutive rows belong to the header's columns. */
+/** Checks that the cells of a sample of rows belong to the header's columns. */
 final class RowStructure {
   private static final int MINIMUM_HEADER_LETTER_COUNT = 2;
 
   private final CsvReader.Header header;
   private final List<String> foldedNames;
   private final List<Integer> idIndexes;
-  private final int requiredCellCount;
+  private final int minimumCellCount;
+  private final CellCountCheck cellCountCheck;
   private final Map<Long, Finding> shiftFindings;
 
-  RowStructure(VoterColumns columns, RowSelector selector, List<CsvReader.Row> sample) {
-    requiredCellCount = selector.getRequiredCellCount();
+  RowStructure(
+      VoterColumns columns,
+      RowSelector selector,
+      CellCountCheck cellCountCheck,
+      List<CsvReader.Row> sample) {
+    this.cellCountCheck = cellCountCheck;
+    minimumCellCount = selector.getMinimumCellCount();
     header = columns.getHeader();
     foldedNames = header.names().stream().map(Spelling::foldKey).toList();
     idIndexes = columns.getIndexes(FieldName.of(VoterField.ID));
@@ -32,13 +38,20 @@ final class RowStructure {
   /** Describes why the cells of {@code row}, which is in the sample, may not match the columns. */
   Optional<Finding> checkRow(CsvReader.Row row) {
     return findError(row)
+        .or(() -> findCellCountError(row))
         .map(cause -> new Finding(true, cause))
         .or(() -> Optional.ofNullable(shiftFindings.get(row.firstLineNumber())));
   }
 
+  private Optional<String> findCellCountError(CsvReader.Row row) {
+    return cellCountCheck.hasWrongCellCount(row)
+        ? Optional.of(ShiftedRows.describeCellCount(header, row.cells().size(), header.cellCount()))
+        : Optional.empty();
+  }
+
   private Optional<String> findError(CsvReader.Row row) {
     return header
-        .findSyntaxError(row, requiredCellCount)
+        .findSyntaxError(row, minimumCellCount)
         .or(() -> repeatsHeader(row) ? Optional.of("repeats the header") : Optional.empty());
   }
 

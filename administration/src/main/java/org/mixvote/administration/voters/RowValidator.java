@@ -1,6 +1,7 @@
 package org.mixvote.administration.voters;
 
 import java.io.IOException;
+import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
@@ -29,6 +30,7 @@ final class RowValidator {
   private final AssignmentKey key;
   private final Optional<IssuedRoll> issuedRoll;
   private final EnclosedRows enclosedRows;
+  private final IrregularRows irregularRows;
   private final ImportReport report;
   private final ExternalSorter candidates;
   private final BatchPipeline<SelectedRow> pipeline = new BatchPipeline<>(this::validateBatch);
@@ -37,6 +39,7 @@ final class RowValidator {
   private int sampleCharacterCount;
   private Optional<String> country;
   private @Nullable VoterParser parser;
+  private @Nullable CellCountCheck cellCountCheck;
   private int batchCharacterCount;
   private long rowCount;
   private long emptyCount;
@@ -55,14 +58,20 @@ final class RowValidator {
     this.key = key;
     this.issuedRoll = issuedRoll;
     enclosedRows = new EnclosedRows(columns, selector);
+    irregularRows = new IrregularRows(columns.getHeader(), selector.getMinimumCellCount());
     this.report = report;
     this.candidates = candidates;
   }
 
-  /** Adds each selected row of {@code csv} either to the candidates or to the rejected rows. */
-  void validateRows(CsvReader csv) throws IOException {
-    try (pipeline) {
-      csv.readRows(row -> splitRow(csv, row));
+  /**
+   * Adds each selected row of {@code csv} either to the candidates or to the rejected rows. Sorts
+   * them first, so that no sample of rows depends on the file's order.
+   */
+  void validateRows(CsvReader csv, Path temporaryDirectory) throws IOException {
+    try (pipeline;
+        RowSorter sorter = new RowSorter(temporaryDirectory)) {
+      csv.readRows(row -> splitRow(csv, row, sorter));
+      sorter.drainRows(this::addPendingRow);
       // The last rows may be too few to compare with each other.
       selectPendingRows(Stream.concat(previousRows.stream(), pendingRows.stream()).toList());
       pipeline.submitBatch();
@@ -90,10 +99,10 @@ final class RowValidator {
   }
 
   /** Reads the lines of {@code row} one by one if stray quotes have joined them. */
-  private void splitRow(CsvReader csv, CsvReader.Row row) throws IOException {
+  private void splitRow(CsvReader csv, CsvReader.Row row, RowSorter sorter) throws IOException {
     if (enclosedRows.isCertain(row) && issuedRoll.flatMap(roll -> roll.findVoter(row)).isEmpty()) {
       for (CsvReader.Row line : csv.splitLines(row.lines(), row.firstLineNumber())) {
-        addRow(line);
+        addRow(line, sorter);
       }
       return;
     }
@@ -103,16 +112,21 @@ final class RowValidator {
           "a quoted cell extends to line %s and may contain other voters' rows"
               .formatted(row.lastLineNumber()));
     }
-    addRow(row);
+    addRow(row, sorter);
   }
 
-  private void addRow(CsvReader.Row row) throws IOException {
+  private void addRow(CsvReader.Row row, RowSorter sorter) throws IOException {
     rowCount++;
     if (row.isEmpty()) {
       emptyCount++;
       return;
     }
     Constraints.requireRange("the row count", rowCount - emptyCount, 0, MAXIMUM_ROW_COUNT);
+    irregularRows.observeRow(row);
+    sorter.addRow(row);
+  }
+
+  private void addPendingRow(CsvReader.Row row) throws IOException {
     pendingRows.add(row);
     sampleCharacterCount += countCharacters(row);
     if (pendingRows.size() == SAMPLE_SIZE || sampleCharacterCount > MAXIMUM_BATCH_CHARACTER_COUNT) {
@@ -120,9 +134,13 @@ final class RowValidator {
     }
   }
 
-  /** Compares rows with their neighbours, because the values of a sorted list change. */
   private void selectPendingRows(List<CsvReader.Row> sample) throws IOException {
-    RowStructure structure = new RowStructure(columns, selector, sample);
+    if (cellCountCheck == null) {
+      cellCountCheck =
+          new CellCountCheck(
+              columns.getHeader(), selector.getMinimumCellCount(), sample, irregularRows);
+    }
+    RowStructure structure = new RowStructure(columns, selector, cellCountCheck, sample);
     for (CsvReader.Row row : pendingRows) {
       selectRow(structure, row);
     }

@@ -15,8 +15,8 @@ import org.mixvote.administration.input.CsvReader;
 import org.mixvote.administration.voters.ShiftDetector.Shift;
 
 /**
- * Finds the rows with cells in other columns among some consecutive rows. Unusual values alone give
- * a warning. A rejection also needs a wrong cell count, or a filter's value in another column.
+ * Finds the rows with cells in other columns in a sample of rows. Unusual values alone give a
+ * warning. A rejection also needs a wrong cell count, or a filter's value in another column.
  */
 final class ShiftedRows {
   /** Rows above this score are left out of the profile, so that they cannot confirm each other. */
@@ -64,7 +64,8 @@ final class ShiftedRows {
     rowsByCellCount.forEach(
         (cellCount, group) -> {
           boolean isWrongCount = isWrongCellCount(cellCount, group);
-          Finding countFinding = new Finding(isWrongCount, describeCellCount(cellCount));
+          Finding countFinding =
+              new Finding(isWrongCount, describeCellCount(header, cellCount, usualCellCount));
           for (RowFeatures row : isWrongCount ? group : listAmbiguousRows(cellCount, group)) {
             findings.put(row.getRow().firstLineNumber(), countFinding);
           }
@@ -134,9 +135,6 @@ final class ShiftedRows {
   }
 
   private boolean isWrongCellCount(int cellCount, List<RowFeatures> group) {
-    if (keepsEmptyCells && cellCount < selector.getMinimumCellCount()) {
-      return true;
-    }
     return isUnusualCellCount(cellCount)
         && (keepsEmptyCells
             || rowsByCellCount.values().stream()
@@ -237,7 +235,7 @@ final class ShiftedRows {
                     describeSeparator(index - filterIndex))));
   }
 
-  private String describeCellCount(int cellCount) {
+  static String describeCellCount(CsvReader.Header header, int cellCount, int usualCellCount) {
     return "has %s cells, but %s %s; check for %s"
         .formatted(
             cellCount,

@@ -99,7 +99,7 @@ public record VoterList(Path file, ListOptions options) {
           issued.map(assignment -> new IssuedRoll(assignment, key, columns));
       RowValidator validator =
           new RowValidator(columns, selector, options.country(), key, roll, report, candidates);
-      validator.validateRows(csv);
+      validator.validateRows(csv, directory);
       int acceptedCount;
       if (roll.isPresent()) {
         acceptedCount = roll.get().filterCandidates(candidates, report, consumer);

@@ -81,10 +81,20 @@ final class GeneratedList {
     return ending;
   }
 
-  /** Tests whether some rows can omit a used cell that others keep, which is rejected. */
+  /** Tests whether some rows can omit a used cell, which is rejected. */
   boolean canLackUsedCells() {
-    return (ending == Ending.MIXED || ending == Ending.RARELY_EDITED)
+    return ending != Ending.KEPT
+        && ending != Ending.EXTRA_SEPARATOR
         && (columns.contains("language") || envelopeColumns.getLast().equals("address 2"));
+  }
+
+  /**
+   * Tests whether only the last row omits empty cells, so that it may as well lack another cell.
+   */
+  boolean hasSingleShortRow() {
+    return ending == Ending.RARELY_EDITED
+        && rowEndings.getLast() == Ending.OMITTED
+        && rows.getLast().getLast().isEmpty();
   }
 
   int getRowCount() {

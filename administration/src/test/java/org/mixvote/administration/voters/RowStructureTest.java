@@ -6,8 +6,11 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Random;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -56,6 +59,16 @@ class RowStructureTest {
                     "id,name,address,city,Status,before~1,Ann,Bern,Active,Active,~2,Bob,Bern,Active,Away,~3,Eve,Bern,Active,Away,")
                 .getFindings())
         .isNotEmpty();
+  }
+
+  @Test
+  @ExpectedToFail("a clean row with the status Away and an empty last cell has the same text")
+  void findsAMissingCellAmongColumnsWithTheSameValues() throws IOException {
+    assertThat(
+            importText(
+                    "id,name,address,federal,Status,local~1,Ann,Way 1,Active,Active,Away~2,Bob,Way 2,Active,Active~3,Eve,Way 3,Active,Away~4,Ida,Way 4,Away,Away,Away")
+                .getFindings())
+        .anyMatch(finding -> finding.startsWith("line 4"));
   }
 
   @Test
@@ -276,13 +289,79 @@ class RowStructureTest {
     "address 2,Flat 2",
     "mailing address,Box 1 3001 Bern"
   })
-  void readsRowsThatOmitAnOptionalLastColumn(String name, String value) throws IOException {
+  void rejectsRowsThatOmitAUsedLastColumn(String name, String value) throws IOException {
     String text =
         "id,name,address,%s~1,Ann,Way 1,~2,Bob,Way 2,%s~3,Eve,Way 3,~".formatted(name, value);
     ImportedList list = importText(text.replace(",~", "~"));
 
-    assertThat(list.ids()).hasSize(3);
-    assertThat(list).isEqualTo(importText(text));
+    assertThat(list.ids()).containsExactly("2");
+    assertThat(list.getFindings())
+        .filteredOn(finding -> finding.contains("has 3 cells, but the header has 4"))
+        .hasSize(2);
+    assertThat(importText(text).ids()).hasSize(3);
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+      language | de    | Way 1,3011,Be
+      language | de    | 3011,Bern,de
+      ward     | North | 3011,Bern,North
+      ward     | North | Way 1,3011,North
+      """)
+  void rejectsEveryShortRowOfAListWithoutEmptyCells(String name, String value, String shortCells)
+      throws IOException {
+    StringBuilder text = new StringBuilder("id,name,street,zip,city," + name);
+    for (int index = 0; index < 2000; index++) {
+      text.append(
+          "~%s,Ann,%s"
+              .formatted(
+                  index,
+                  index % 50 == 0 ? shortCells : "Way %s,3011,Bern,%s".formatted(index, value)));
+    }
+
+    assertThat(importText(text.toString()).ids())
+        .hasSize(1960)
+        .noneMatch(id -> Integer.parseInt(id) % 50 == 0);
+  }
+
+  @Test
+  void acceptsRareShortRowsOfALongList() throws IOException {
+    StringBuilder text = new StringBuilder("id,name,street,city,birthplace");
+    for (int index = 0; index < 4000; index++) {
+      text.append("~%1$s,Ann,Way %1$s,Bern%2$s".formatted(index, index % 1500 == 0 ? "" : ",Bern"));
+    }
+
+    assertThat(importText(text.toString()).ids()).hasSize(4000);
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+      language | 3011,Bern | 900
+      ward     | Bern,     | 1000
+      ward     | Rear,3011,Bern, | 1000
+      """)
+  void acceptsTheSameRowsInEveryOrder(String name, String firstCells, int firstRowCount)
+      throws IOException {
+    String header = "id,name,street,zip,city," + name + "~";
+    List<String> lines =
+        IntStream.range(0, 2500)
+            .mapToObj(
+                index ->
+                    "%1$s,Ann,Way %1$s,%2$s"
+                        .formatted(index, index < firstRowCount ? firstCells : "3600,Thun,"))
+            .collect(Collectors.toCollection(ArrayList::new));
+    List<String> expectedIds = importText(header + String.join("~", lines)).ids();
+    Collections.shuffle(lines, new Random(1));
+
+    assertThat(importText(header + String.join("~", lines)).ids())
+        .contains("2499")
+        .isEqualTo(expectedIds);
   }
 
   @ParameterizedTest
@@ -291,7 +370,7 @@ class RowStructureTest {
         "id,name,address~1,Ann,\"Way 1~2,Bob,Way 2~3,Eve,Way 3\"",
         "id,name,address,city,Status~1,Ann,\"Way 1~2,Bob,Way 2,Bern,Active~3,Eve,Way 3\",Bern,Moved",
         "id,name,address,phone,email,note~1,Ann,\"Way 1~2,Bob,Way 2,555~3,Eve,Way 3\",556",
-        "id,name,address,language~1,\"Ann,Way 1~2,Bob,Way 2~3,Eve\",Way 3"
+        "id,name,address,language~1,\"Ann,Way 1~2,Bob,Way 2,~3,Eve\",Way 3"
       })
   void readsARowThatStrayQuotesEncloseInAUsedCell(String text) throws IOException {
     ImportedList list = importText(text);

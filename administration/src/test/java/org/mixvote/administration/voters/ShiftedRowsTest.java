@@ -33,7 +33,7 @@ class ShiftedRowsTest {
         ImportSummary summary = checkList(list);
         assertThat(summary.rejectedCount())
             .as("seed %s: %s", seed, summary.firstFindings())
-            .isZero();
+            .isLessThanOrEqualTo(list.hasSingleShortRow() ? 1 : 0);
         rowCount += summary.rowCount();
         warningCount += summary.warningCount();
       }

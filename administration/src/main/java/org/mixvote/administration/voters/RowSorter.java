@@ -1,0 +1,97 @@
+package org.mixvote.administration.voters;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.io.ByteArrayOutputStream;
+import java.io.Closeable;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.Arrays;
+import java.util.List;
+import org.apache.commons.io.function.IOConsumer;
+import org.mixvote.administration.input.CsvReader;
+import org.mixvote.common.ByteReader;
+import org.mixvote.common.ByteWriter;
+import org.mixvote.common.Hash;
+
+/** Sorts rows on disk by a hash of their text, which gives one order for every order of a file. */
+final class RowSorter implements Closeable {
+  /** A longer row takes several records, which bounds the memory of a run. */
+  private static final int CHUNK_LENGTH = 256;
+
+  private static final int HASH_LENGTH = 8;
+
+  /** The hashes of the cells and lines, the line number, and the chunk's offset. */
+  private static final int KEY_LENGTH = HASH_LENGTH + Integer.BYTES + Long.BYTES + Integer.BYTES;
+
+  private final ExternalSorter chunks;
+
+  RowSorter(Path directory) {
+    chunks = new ExternalSorter(directory);
+  }
+
+  static Hash hashCells(CsvReader.Row row) {
+    return encodeCells(row).toHash();
+  }
+
+  void addRow(CsvReader.Row row) throws IOException {
+    byte[] hash = Arrays.copyOf(hashCells(row).toBytes(), HASH_LENGTH);
+    byte[] encodedRow =
+        encodeCells(row)
+            .writeList(row.lines(), RowSorter::writeText)
+            .writeUint64(row.firstLineNumber())
+            .writeBoolean(row.isMisquoted())
+            .toBytes();
+    for (int offset = 0; offset < encodedRow.length; offset += CHUNK_LENGTH) {
+      int endOffset = Math.min(encodedRow.length, offset + CHUNK_LENGTH);
+      chunks.addRecord(
+          new ByteWriter()
+              .writeBytes(hash)
+              .writeUint32(row.lines().hashCode() & Integer.MAX_VALUE)
+              .writeUint64(row.firstLineNumber())
+              .writeUint32(offset)
+              .writeBoolean(endOffset == encodedRow.length)
+              .writeBytes(Arrays.copyOfRange(encodedRow, offset, endOffset))
+              .toBytes());
+    }
+  }
+
+  /** Passes all rows to {@code consumer} in order. Call it once, after the last addition. */
+  void drainRows(IOConsumer<CsvReader.Row> consumer) throws IOException {
+    ByteArrayOutputStream encodedRow = new ByteArrayOutputStream();
+    chunks.drainRecords(
+        record -> {
+          ByteReader reader = new ByteReader(record);
+          reader.readBytes(KEY_LENGTH);
+          boolean isLastChunk = reader.readBoolean();
+          encodedRow.writeBytes(reader.readBytes(reader.getRemainingByteCount()));
+          if (isLastChunk) {
+            consumer.accept(ByteReader.decodeFully(encodedRow.toByteArray(), RowSorter::readRow));
+            encodedRow.reset();
+          }
+        });
+  }
+
+  @Override
+  public void close() throws IOException {
+    chunks.close();
+  }
+
+  private static ByteWriter encodeCells(CsvReader.Row row) {
+    return new ByteWriter().writeList(row.cells(), RowSorter::writeText);
+  }
+
+  private static CsvReader.Row readRow(ByteReader reader) {
+    List<String> cells = reader.readList(Integer.MAX_VALUE, RowSorter::readText);
+    List<String> lines = reader.readList(Integer.MAX_VALUE, RowSorter::readText);
+    return new CsvReader.Row(reader.readUint64(), lines, cells, reader.readBoolean());
+  }
+
+  private static void writeText(ByteWriter writer, String text) {
+    writer.writeSizedBytes(text.getBytes(UTF_8));
+  }
+
+  private static String readText(ByteReader reader) {
+    return new String(reader.readSizedBytes(Integer.MAX_VALUE), UTF_8);
+  }
+}
