@@ -4,9 +4,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.mixvote.cli.CommandResult.runCommand;
 
 import java.io.IOException;
+import java.io.OutputStream;
 import java.io.Writer;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
 import java.time.OffsetDateTime;
 import java.util.List;
 import java.util.Map;
@@ -14,6 +16,7 @@ import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.function.Executable;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -239,32 +242,46 @@ class DataDirectoryTest {
 
   @Test
   void backupThatLacksALoggedBlobFailsButRestores() throws IOException {
-    files.initializeNode(REPLICA, data, "").assertSuccess();
-    Manifest manifest = ELECTION.getManifest();
-    Blob keepList = new TestElection(4, 1, 11).getRoll().toBlob();
-    ReadyMessage ready = new ReadyMessage(1, new StoredBlob(keepList.getReference(), List.of()));
-    Entry entry =
-        Entry.of(
-            TrusteeEntry.sign(manifest, Hash.compute(), ELECTION.getKey(MIXER), ready).toEntry());
-    try (RocksBoardStore store =
-        RocksBoardStore.open(
-            Replica.getBoardDirectory(data),
-            new StoreOwner(manifest.getLogIdentity().logId(), 0))) {
-      List<Entry> entries = List.of(Entry.of(new Tick(1).toEntry()), entry);
-      store.appendBlock(
-          new CertifiedBlock(new Block(0, 0, MerkleHash.EMPTY_ROOT, entries), 0, List.of()));
-      store.sync();
-    }
+    Blob keepList = initializeReplicaWithLoggedBlob();
     BlobStore blobs = BlobStore.open(Replica.getBlobDirectory(data));
-    blobs.writeBlob(ELECTION.getRoll().toBlob());
     blobs.writeDescriptor(keepList.getDescriptor());
     String command = "backup --data-directory ? --output-directory ?";
 
     runCommand(command, data, backup).assertFailure(1, "lacks 1 of the logged blobs");
+    assertThat(
+            runCommand(command + " --json", data, directory.resolve("json"))
+                .assertFailure(1, "lacks 1")
+                .output())
+        .hasLineCount(1)
+        .contains("\"missing_blob_count\":1");
     assertThat(restoreBackup().assertSuccess().output()).contains("lacks 1 of the logged blobs");
     runCommand(command + " --log-only", data, directory.resolve("log-only")).assertSuccess();
     blobs.writeBlob(keepList);
     runCommand(command, data, directory.resolve("complete")).assertSuccess();
+  }
+
+  @Test
+  @Timeout(value = 120, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+  void backupFailsIfTheDirectoryIsReplacedWhileItAwaitsBlobs() throws Throwable {
+    Blob keepList = initializeReplicaWithLoggedBlob();
+
+    runBackupAround(keepList, () -> Directories.deleteDirectory(data.resolve("backup-snapshot")))
+        .assertFailure(1, "backup-snapshot");
+
+    assertThat(backup.resolve("SHA256SUMS")).doesNotExist();
+  }
+
+  @Test
+  @Timeout(value = 120, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+  void backupKeepsAPostponementThatIsLoggedAfterItsSnapshot() throws Throwable {
+    Blob keepList = initializeReplicaWithLoggedBlob();
+    Path postponement = Files.createDirectory(data.resolve("postponements")).resolve("0");
+    Files.writeString(postponement, "entry");
+
+    runBackupAround(keepList, () -> Files.delete(postponement)).assertSuccess();
+
+    restoreBackup().assertSuccess();
+    assertThat(restored.resolve("postponements/0")).hasContent("entry");
   }
 
   /** The first restore reads one file from a pipe, so it waits there while the second runs. */
@@ -374,6 +391,48 @@ class DataDirectoryTest {
     runCommand("backup --data-directory ? --output-directory ?", data, backup)
         .assertFailure(1, "is damaged");
     assertThat(backup).doesNotExist();
+  }
+
+  /** Returns the logged blob, which is not stored. */
+  private Blob initializeReplicaWithLoggedBlob() throws IOException {
+    files.initializeNode(REPLICA, data, "").assertSuccess();
+    Manifest manifest = ELECTION.getManifest();
+    Blob keepList = new TestElection(4, 1, 11).getRoll().toBlob();
+    ReadyMessage ready = new ReadyMessage(1, new StoredBlob(keepList.getReference(), List.of()));
+    Entry entry =
+        Entry.of(
+            TrusteeEntry.sign(manifest, Hash.compute(), ELECTION.getKey(MIXER), ready).toEntry());
+    try (RocksBoardStore store =
+        RocksBoardStore.open(
+            Replica.getBoardDirectory(data),
+            new StoreOwner(manifest.getLogIdentity().logId(), 0))) {
+      List<Entry> entries = List.of(Entry.of(new Tick(1).toEntry()), entry);
+      store.appendBlock(
+          new CertifiedBlock(new Block(0, 0, MerkleHash.EMPTY_ROOT, entries), 0, List.of()));
+      store.sync();
+    }
+    BlobStore blobs = BlobStore.open(Replica.getBlobDirectory(data));
+    blobs.writeBlob(ELECTION.getRoll().toBlob());
+    return keepList;
+  }
+
+  /** Runs {@code action} while a backup reads the descriptor of {@code blob} from a pipe. */
+  private CommandResult runBackupAround(Blob blob, Executable action) throws Throwable {
+    Path blobDirectory = Replica.getBlobDirectory(data);
+    BlobStore.open(blobDirectory).writeBlob(blob);
+    Path pipe = blobDirectory.resolve(blob.getReference().id().toHex(), "descriptor");
+    Path descriptor = Files.move(pipe, directory.resolve("descriptor"));
+    assertThat(new ProcessBuilder("mkfifo", pipe.toString()).start().waitFor()).isZero();
+    CompletableFuture<CommandResult> result =
+        CompletableFuture.supplyAsync(
+            () -> runCommand("backup --data-directory ? --output-directory ?", data, backup),
+            Thread.ofPlatform().daemon()::start);
+    try (OutputStream output = Files.newOutputStream(pipe)) {
+      action.execute();
+      Files.move(descriptor, pipe, StandardCopyOption.REPLACE_EXISTING);
+      output.write(blob.getDescriptor().toBytes());
+    }
+    return result.join();
   }
 
   private void writeReplicaBackup(String options) throws IOException {

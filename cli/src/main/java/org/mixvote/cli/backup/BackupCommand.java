@@ -46,10 +46,10 @@ public final class BackupCommand implements Callable<Integer> {
     output.printResult(
         summary, "Backed up %s.\nThe key file is not included.".formatted(summary.toText()));
     if (summary.missingBlobCount() != null) {
-      throw new IOException(
-          "the replica lacks %s of the logged blobs, so %s restores only with peers that have them: repeat the backup once /readyz succeeds"
+      output.printProgress(
+          "error: the replica lacks %s of the logged blobs, so %s restores only with peers that have them: repeat the backup once /readyz succeeds"
               .formatted(summary.missingBlobCount(), outputDirectory));
     }
-    return ExitStatus.SUCCESS;
+    return ExitStatus.of(summary.missingBlobCount() == null);
   }
 }

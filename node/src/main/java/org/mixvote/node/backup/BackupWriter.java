@@ -1,5 +1,6 @@
 package org.mixvote.node.backup;
 
+import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.nio.file.FileAlreadyExistsException;
 import java.nio.file.Files;
@@ -46,7 +47,7 @@ public final class BackupWriter {
   private final Path dataDirectory;
   private final PinnedNode node;
   private final boolean includesBlobs;
-  private final Map<String, Path> sourcesByPath = new TreeMap<>();
+  private final Map<String, Checksums.Source> sourcesByPath = new TreeMap<>();
   private final Clock clock;
   private long byteCount;
   private boolean isReplicaRunning;
@@ -94,17 +95,45 @@ public final class BackupWriter {
       Directories.deleteDirectory(snapshotDirectory);
       Files.createDirectory(snapshotDirectory);
       try {
+        addPostponements();
         long logSize = writeSnapshot(snapshotDirectory);
-        addFiles(PendingPostponements.getDirectory(dataDirectory));
+        Set<Hash> blobIds =
+            includesBlobs && logSize > 0
+                ? LoggedBlobs.readBlobIds(snapshotDirectory, manifest)
+                : Set.of();
+        addSnapshot(snapshotDirectory);
         if (includesBlobs) {
-          addBlobs(logSize == 0 ? Set.of() : LoggedBlobs.readBlobIds(snapshotDirectory, manifest));
+          addBlobs(blobIds);
         }
-        // Listed last, because each opening of the snapshot replaces some of its files.
-        addFiles(snapshotDirectory, Replica.getBoardDirectory(dataDirectory));
         return copyFiles(outputDirectory, logSize);
       } finally {
         Directories.deleteDirectory(snapshotDirectory);
       }
+    }
+  }
+
+  /** Call it before the snapshot: the replica deletes a postponement's file once it is logged. */
+  private void addPostponements() throws IOException {
+    Path directory = PendingPostponements.getDirectory(dataDirectory);
+    for (Path file : Directories.listFileSizes(directory).keySet()) {
+      String path = dataDirectory.relativize(file).toString();
+      try {
+        if (isOwnPath(path)) {
+          byte[] content = Files.readAllBytes(file);
+          addSource(path, () -> new ByteArrayInputStream(content), content.length);
+        }
+      } catch (NoSuchFileException _) {
+        // The snapshot will contain the entry, unless it was rejected.
+      }
+    }
+  }
+
+  /** Call it after the last opening of the snapshot, since each one replaces some of its files. */
+  private void addSnapshot(Path snapshotDirectory) throws IOException {
+    int previousFileCount = sourcesByPath.size();
+    addFiles(snapshotDirectory, Replica.getBoardDirectory(dataDirectory));
+    if (sourcesByPath.size() == previousFileCount) {
+      throw new NoSuchFileException(snapshotDirectory.toString());
     }
   }
 
@@ -177,13 +206,21 @@ public final class BackupWriter {
     for (Map.Entry<Path, Long> file : Directories.listFileSizes(root).entrySet()) {
       String path =
           dataDirectory.relativize(restoredRoot.resolve(root.relativize(file.getKey()))).toString();
-      if (OWN_PATH.matcher(path).matches() && !path.endsWith(DurableFiles.TEMPORARY_SUFFIX)) {
+      if (isOwnPath(path)) {
         addFile(path, file.getKey(), file.getValue());
       }
     }
   }
 
+  private static boolean isOwnPath(String path) {
+    return OWN_PATH.matcher(path).matches() && !path.endsWith(DurableFiles.TEMPORARY_SUFFIX);
+  }
+
   private void addFile(String path, Path source, long size) {
+    addSource(path, () -> Files.newInputStream(source), size);
+  }
+
+  private void addSource(String path, Checksums.Source source, long size) {
     sourcesByPath.put(path, source);
     byteCount += size;
   }
@@ -206,7 +243,7 @@ public final class BackupWriter {
         Checksums.compute(
             sourcesByPath.keySet(),
             path ->
-                Checksums.copyFile(
+                Checksums.copyContent(
                     Objects.requireNonNull(sourcesByPath.get(path)),
                     outputDirectory.resolve(path)));
     requirePinnedFiles();

@@ -50,6 +50,12 @@ record Checksums(SortedMap<String, Hash> hashesByPath) {
     Hash hashFile(String path) throws IOException;
   }
 
+  /** Opens the content of one file. */
+  @FunctionalInterface
+  interface Source {
+    InputStream openStream() throws IOException;
+  }
+
   /** Applies {@code hasher} to all paths in parallel. No call is running when this returns. */
   static Checksums compute(Collection<String> paths, FileHasher hasher) throws IOException {
     try (ExecutorService executor = Executors.newFixedThreadPool(THREAD_COUNT)) {
@@ -69,6 +75,10 @@ record Checksums(SortedMap<String, Hash> hashesByPath) {
 
   /** Durably copies {@code source} to {@code target}, and returns the hash of the copied bytes. */
   static Hash copyFile(Path source, Path target) throws IOException {
+    return copyContent(() -> Files.newInputStream(source), target);
+  }
+
+  static Hash copyContent(Source source, Path target) throws IOException {
     MessageDigest digest = Hash.createDigest();
     DurableFiles.createDirectories(Objects.requireNonNull(target.getParent()));
     DurableFiles.createFile(target, output -> transferFile(source, digest, output));
@@ -77,7 +87,7 @@ record Checksums(SortedMap<String, Hash> hashesByPath) {
 
   static Hash hashFile(Path file) throws IOException {
     MessageDigest digest = Hash.createDigest();
-    transferFile(file, digest, OutputStream.nullOutputStream());
+    transferFile(() -> Files.newInputStream(file), digest, OutputStream.nullOutputStream());
     return Hash.fromBytes(digest.digest());
   }
 
@@ -113,9 +123,9 @@ record Checksums(SortedMap<String, Hash> hashesByPath) {
     return actualHash;
   }
 
-  private static void transferFile(Path file, MessageDigest digest, OutputStream output)
+  private static void transferFile(Source source, MessageDigest digest, OutputStream output)
       throws IOException {
-    try (InputStream input = new DigestInputStream(Files.newInputStream(file), digest)) {
+    try (InputStream input = new DigestInputStream(source.openStream(), digest)) {
       input.transferTo(output);
     }
   }
