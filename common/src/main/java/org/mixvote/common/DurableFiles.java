@@ -16,7 +16,9 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.FileAttribute;
 import java.nio.file.attribute.PosixFilePermissions;
+import java.nio.file.attribute.UserPrincipal;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.regex.Pattern;
@@ -44,19 +46,33 @@ public final class DurableFiles {
 
   /** Creates or replaces {@code file} with streamed content. */
   public static void writeFile(Path file, Content content) throws IOException {
-    replaceFile(file, content);
+    replaceFile(file, content, Optional.empty());
   }
 
   /** Creates or replaces {@code file} with owner-only permissions. */
   public static void replaceSecretFile(Path file, Content content) throws IOException {
-    replaceFile(file, content, OWNER_ONLY);
+    replaceFile(file, content, Optional.empty(), OWNER_ONLY);
   }
 
-  private static void replaceFile(Path file, Content content, FileAttribute<?>... attributes)
+  /**
+   * Replaces {@code file} with one that only {@code owner} can access. It has that owner before the
+   * rename.
+   */
+  public static void replaceSecretFile(Path file, Content content, UserPrincipal owner)
+      throws IOException {
+    replaceFile(file, content, Optional.of(owner), OWNER_ONLY);
+  }
+
+  private static void replaceFile(
+      Path file, Content content, Optional<UserPrincipal> owner, FileAttribute<?>... attributes)
       throws IOException {
     Path temporaryFile = chooseTemporaryPath(file);
     try {
       writeAndSync(temporaryFile, content, attributes);
+      if (owner.isPresent() && !owner.get().equals(Files.getOwner(temporaryFile))) {
+        Files.setOwner(temporaryFile, owner.get());
+        syncPath(temporaryFile);
+      }
       Files.move(temporaryFile, file, ATOMIC_MOVE);
     } finally {
       Files.deleteIfExists(temporaryFile);

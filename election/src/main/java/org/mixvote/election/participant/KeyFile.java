@@ -1,7 +1,9 @@
 package org.mixvote.election.participant;
 
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.UserPrincipal;
 import java.util.HexFormat;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
@@ -102,8 +104,12 @@ public final class KeyFile {
    * a failure it has the old passphrase, unless the message says otherwise.
    */
   public void rewrite(Path file, Optional<Passphrase> passphrase) throws IOException {
+    // An administrator's change must not lock the service's user out.
+    UserPrincipal owner = Files.getOwner(file);
     SecretFileUpdate.replaceOrRollBack(
-        file.toRealPath(), encode(passphrase), DurableFiles::replaceSecretFile);
+        file.toRealPath(),
+        encode(passphrase),
+        (target, content) -> DurableFiles.replaceSecretFile(target, content, owner));
   }
 
   public Role getRole() {

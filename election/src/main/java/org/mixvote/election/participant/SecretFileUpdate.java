@@ -3,7 +3,6 @@ package org.mixvote.election.participant;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.attribute.UserPrincipal;
 import java.util.Arrays;
 import org.mixvote.common.DurableFiles;
 
@@ -19,7 +18,6 @@ final class SecretFileUpdate {
   static void replaceOrRollBack(Path file, DurableFiles.Content content, FileReplacer replacer)
       throws IOException {
     byte[] oldBytes = Files.readAllBytes(file);
-    UserPrincipal owner = Files.getOwner(file);
     try {
       replacer.replaceFile(file, content);
     } catch (IOException failure) {
@@ -36,11 +34,6 @@ final class SecretFileUpdate {
       }
       throw new IOException(
           "%s; %s keeps the old passphrase".formatted(failure.getMessage(), file), failure);
-    } finally {
-      // An administrator's change must not lock the service's user out.
-      if (!Files.getOwner(file).equals(owner)) {
-        Files.setOwner(file, owner);
-      }
     }
   }
 

@@ -3,12 +3,15 @@ package org.mixvote.election.participant;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIOException;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.ProviderMismatchException;
 import java.util.Iterator;
 import java.util.List;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -19,6 +22,20 @@ class SecretFileUpdateTest {
     NONE,
     BEFORE_RENAME,
     AFTER_RENAME
+  }
+
+  @Test
+  void fileIsUnchangedIfItsOwnerCannotBeSet(@TempDir Path directory) throws IOException {
+    Path file = Files.writeString(directory.resolve("key"), "old");
+
+    assertThatThrownBy(
+            () ->
+                DurableFiles.replaceSecretFile(
+                    file, output -> output.write(1), () -> "foreign user"))
+        .isInstanceOf(ProviderMismatchException.class);
+
+    assertThat(file).hasContent("old");
+    assertThat(directory.toFile().list()).containsExactly("key");
   }
 
   @ParameterizedTest
