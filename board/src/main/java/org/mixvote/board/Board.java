@@ -29,6 +29,7 @@ import org.mixvote.common.Hash;
 import org.mixvote.tlog.LogIdentity;
 import org.mixvote.tlog.LogReader;
 import org.mixvote.tlog.checkpoint.CertifiedCheckpoint;
+import org.mixvote.tlog.checkpoint.ForkException;
 
 /**
  * One replica of the append-only, Byzantine fault tolerant log. Thread-safe. Its futures and
@@ -154,6 +155,11 @@ public final class Board implements LogReader, AutoCloseable {
   /** Completes with a checkpoint of at least {@code minimumSize}, or fails if the board stops. */
   public CompletableFuture<CertifiedCheckpoint> awaitCertified(long minimumSize) {
     return runtime.getPublisher().awaitCheckpoint(minimumSize);
+  }
+
+  /** Completes if a peer shows a conflicting checkpoint after the catch-up. The board continues. */
+  public CompletableFuture<ForkException> awaitFork() {
+    return runtime.awaitFork();
   }
 
   /** Adds a listener for later checkpoints. An exception from it stops the board. */

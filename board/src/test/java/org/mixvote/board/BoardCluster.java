@@ -13,7 +13,9 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.BooleanSupplier;
+import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
+import org.mixvote.board.environment.ReplicaHost;
 import org.mixvote.board.message.Vote;
 import org.mixvote.board.message.VoteStatement;
 import org.mixvote.board.state.BoardTimeouts;
@@ -78,10 +80,19 @@ final class BoardCluster implements AutoCloseable {
   }
 
   void startReplica(int index) throws IOException {
+    startReplica(index, UnaryOperator.identity());
+  }
+
+  void startReplica(int index, UnaryOperator<ReplicaHost> hostDecorator) throws IOException {
     stateMachines.put(index, new WriteOnceStateMachine());
     boards.put(
         index,
-        openBoard(index, getDirectory(index), addresses.get(index), stateMachines.get(index)));
+        openBoard(
+            index,
+            getDirectory(index),
+            addresses.get(index),
+            stateMachines.get(index),
+            hostDecorator));
   }
 
   /** Starts a second process with the key of {@code index}, on another port and an empty disk. */
@@ -90,11 +101,16 @@ final class BoardCluster implements AutoCloseable {
         index,
         rootDirectory.resolve("twin"),
         InetSocketAddress.createUnresolved(addresses.get(index).getHostString(), 0),
-        new WriteOnceStateMachine());
+        new WriteOnceStateMachine(),
+        UnaryOperator.identity());
   }
 
   private Board openBoard(
-      int index, Path directory, InetSocketAddress address, StateMachine stateMachine)
+      int index,
+      Path directory,
+      InetSocketAddress address,
+      StateMachine stateMachine,
+      UnaryOperator<ReplicaHost> hostDecorator)
       throws IOException {
     BoardOptions options =
         new BoardOptions(
@@ -106,7 +122,7 @@ final class BoardCluster implements AutoCloseable {
             Clock.systemUTC(),
             address,
             addresses::get);
-    return Board.open(options, stateMachine);
+    return Board.open(options, stateMachine, hostDecorator);
   }
 
   void startStoppedReplicas() throws IOException {

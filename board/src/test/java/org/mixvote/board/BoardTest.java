@@ -7,10 +7,13 @@ import static org.mixvote.board.testing.WriteOnceStateMachine.createEntry;
 
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.lang.reflect.InvocationHandler;
+import java.lang.reflect.Proxy;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.NavigableMap;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
@@ -18,10 +21,12 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.mixvote.board.environment.ReplicaHost;
 import org.mixvote.board.environment.VoteRecord;
 import org.mixvote.board.mempool.Preverifier;
 import org.mixvote.board.message.Block;
 import org.mixvote.board.message.CertifiedBlock;
+import org.mixvote.board.message.JoinReply;
 import org.mixvote.board.message.Vote;
 import org.mixvote.board.message.VotePhase;
 import org.mixvote.board.message.VoteStatement;
@@ -34,6 +39,7 @@ import org.mixvote.board.testing.TestDisks;
 import org.mixvote.common.Directories;
 import org.mixvote.tlog.checkpoint.CertifiedCheckpoint;
 import org.mixvote.tlog.checkpoint.CheckpointVerifier;
+import org.mixvote.tlog.checkpoint.ForkException;
 import org.mixvote.tlog.checkpoint.Receipt;
 import org.mixvote.tlog.entry.Tick;
 import org.mixvote.tlog.merkle.MerkleHash;
@@ -135,6 +141,32 @@ class BoardTest {
       assertThatThrownBy(cluster.getBoard(3).getTermination()::join)
           .hasMessageContaining("log.fork")
           .hasMessageContaining("a peer holds the certified checkpoint");
+    }
+  }
+
+  @Test
+  void runningReplicaReportsALateConflictingCheckpointAndContinues() throws IOException {
+    try (BoardCluster fork = new BoardCluster(directory.resolve("fork"), 4);
+        BoardCluster cluster = new BoardCluster(directory, 4)) {
+      fork.startAndAwaitVoting();
+      Optional<CertifiedCheckpoint> conflicting = fork.getBoard(3).getCertifiedCheckpoint();
+      fork.stopAllReplicas();
+      for (int index = 0; index < 3; index++) {
+        cluster.startReplica(index);
+      }
+      BoardCluster.waitUntil(
+          () -> IntStream.range(0, 3).allMatch(index -> cluster.getBoard(index).isReady()));
+      Board board = cluster.getBoard(0);
+
+      cluster.startReplica(3, host -> replaceReplyCheckpoint(host, conflicting));
+      CompletableFuture.anyOf(board.awaitFork(), board.getTermination()).join();
+
+      ForkException evidence = board.awaitFork().join();
+      assertThat(evidence.getFirst()).isEqualTo(conflicting.orElseThrow());
+      assertThat(evidence.getSecond().getSize())
+          .isGreaterThanOrEqualTo(evidence.getFirst().getSize());
+      assertThat(Futures.await(board.submit(createEntry("key", "value"))))
+          .isInstanceOf(SubmissionResult.Logged.class);
     }
   }
 
@@ -266,6 +298,20 @@ class BoardTest {
       assertThat(Futures.await(board.submit(createEntry("key", "value"))))
           .isInstanceOf(SubmissionResult.Unavailable.class);
     }
+  }
+
+  private static ReplicaHost replaceReplyCheckpoint(
+      ReplicaHost host, Optional<CertifiedCheckpoint> checkpoint) {
+    InvocationHandler handler =
+        (_, method, arguments) -> {
+          if (method.getName().equals("sendMessage") && arguments[1] instanceof JoinReply reply) {
+            arguments[1] = new JoinReply(reply.nonce(), checkpoint, reply.newestVote());
+          }
+          return method.invoke(host, arguments);
+        };
+    return (ReplicaHost)
+        Proxy.newProxyInstance(
+            ReplicaHost.class.getClassLoader(), new Class<?>[] {ReplicaHost.class}, handler);
   }
 
   private static CertifiedBlock certifyBlock(Block block, List<Vote> votes) {

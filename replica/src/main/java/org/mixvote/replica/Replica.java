@@ -189,6 +189,10 @@ public final class Replica implements AutoCloseable {
     resources.addResource(data);
     board.addCheckpointListener(data::recordCheckpoint);
     board.addCheckpointListener(views::recordCheckpoint);
+    // After the outcome, too few replicas may be running to certify another checkpoint.
+    if (finalLog.isCertified(board)) {
+      board.getCertifiedCheckpoint().ifPresent(views::recordCheckpoint);
+    }
     board.addCheckpointListener(
         _ -> Parallelism.setBackgroundRestricted(state.getSnapshot().schedule().isOpen()));
     resources.addResource(
@@ -224,6 +228,7 @@ public final class Replica implements AutoCloseable {
             extensions,
             decorator.trustee());
     resources.addResource(duties);
+    var _ = board.awaitFork().thenAccept(duties.getTrustee()::raiseAlarm);
     api.addCounter("shares_checked", () -> duties.hasCheckedShares() ? 1 : 0);
     Supplier<ElectionStatus> status =
         () ->

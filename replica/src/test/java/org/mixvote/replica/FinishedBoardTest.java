@@ -262,6 +262,19 @@ class FinishedBoardTest {
     waitForStatus(0, status -> Readiness.listProblems(status).isEmpty());
   }
 
+  @Test
+  @Timeout(60)
+  void replicaWithoutAQuorumChecksItsShares() throws IOException {
+    startReplica(0, Disk.LATE);
+
+    ElectionStatus status =
+        waitForStatus(
+            0, current -> current.replica().counters().getOrDefault("shares_checked", 0L) == 1);
+
+    assertThat(Readiness.listProblems(status))
+        .containsExactly("too few replicas for receipt checks");
+  }
+
   private void assertReceiptChecks() {
     ReceiptChecker checker = new ReceiptChecker(client);
     for (BallotReceipt receipt :

@@ -38,6 +38,7 @@ import org.mixvote.board.state.Participation;
 import org.mixvote.board.state.StateMachine;
 import org.mixvote.board.state.SubmissionResult;
 import org.mixvote.common.Hash;
+import org.mixvote.tlog.checkpoint.ForkException;
 
 /**
  * All protocol logic of one replica. It is deterministic, single-threaded, and does I/O only
@@ -177,6 +178,11 @@ public final class ReplicaCore {
     }
     blockServer.runStep();
     return context.takeNextDeadline();
+  }
+
+  /** See {@link Rejoin#findFork}. */
+  public Optional<ForkException> findFork() {
+    return rejoin.findFork();
   }
 
   public BoardStatus getStatus() {

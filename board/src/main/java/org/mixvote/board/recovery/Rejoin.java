@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import java.util.BitSet;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Optional;
 import java.util.PriorityQueue;
 import java.util.Queue;
 import java.util.stream.IntStream;
@@ -23,6 +24,7 @@ import org.mixvote.board.state.Participation;
 import org.mixvote.common.Hash;
 import org.mixvote.common.VerificationException;
 import org.mixvote.tlog.checkpoint.CertifiedCheckpoint;
+import org.mixvote.tlog.checkpoint.ForkException;
 
 /**
  * Decides when a replica may answer clients and vote after a start.
@@ -49,6 +51,7 @@ public final class Rejoin {
 
   private DiskStatus diskStatus;
   private Entry nonceEntry;
+  private Optional<ForkException> fork = Optional.empty();
   private long targetSize;
   private boolean hasCaughtUp;
   private long nextRequestMillis;
@@ -118,6 +121,11 @@ public final class Rejoin {
     }
   }
 
+  /** Returns the conflict with the checkpoint of a peer that replied after the catch-up. */
+  public Optional<ForkException> findFork() {
+    return fork;
+  }
+
   public boolean isDiskIntact() {
     return diskStatus.isIntact();
   }
@@ -135,10 +143,7 @@ public final class Rejoin {
   }
 
   public void runStep() {
-    while (!uncomparedCheckpoints.isEmpty()
-        && uncomparedCheckpoints.element().getSize() <= ledger.getSize()) {
-      verifyRoot(uncomparedCheckpoints.remove());
-    }
+    compareCheckpoints();
     hasCaughtUp |= hasEnoughReplies() && ledger.getSize() >= targetSize;
     long intervalMillis = context.getTimeouts().roundTimeoutMillis();
     if (!hasEnoughReplies() && context.pollDeadline(nextRequestMillis)) {
@@ -153,6 +158,20 @@ public final class Rejoin {
     if (lacksFinalCheckpoint() && context.pollDeadline(nextCheckpointRequestMillis)) {
       nextCheckpointRequestMillis = context.getNowMillis() + intervalMillis;
       context.getHost().broadcastMessage(CHECKPOINT_REQUEST);
+    }
+  }
+
+  /** A conflict stops a replica that is still catching up. Any other one keeps serving its log. */
+  private void compareCheckpoints() {
+    long comparableSize = hasCaughtUp ? certifier.getCertifiedSize() : ledger.getSize();
+    while (!uncomparedCheckpoints.isEmpty()
+        && uncomparedCheckpoints.element().getSize() <= comparableSize) {
+      CertifiedCheckpoint checkpoint = uncomparedCheckpoints.remove();
+      if (!hasCaughtUp) {
+        verifyRoot(checkpoint);
+      } else if (!context.getStore().readRoot(checkpoint.getSize()).equals(checkpoint.getRoot())) {
+        fork = certifier.getCertifiedCheckpoint().map(own -> new ForkException(checkpoint, own));
+      }
     }
   }
 

@@ -30,9 +30,11 @@ public final class CertifiedViews {
     publishCoveredSnapshot();
   }
 
-  /** Records the newest certified checkpoint of this replica's own log. */
+  /** Records a certified checkpoint of this replica's own log, unless a larger one is known. */
   public synchronized void recordCheckpoint(CertifiedCheckpoint checkpoint) {
-    newestCheckpoint = checkpoint;
+    if (newestCheckpoint == null || checkpoint.getSize() >= newestCheckpoint.getSize()) {
+      newestCheckpoint = checkpoint;
+    }
     publishCoveredSnapshot();
   }
 
