@@ -13,6 +13,7 @@ author fails over to one that never acknowledged them.
 
 **Limits.** A shuffle is not uploaded again: it is valid only during its lease. Plaintexts and accusations come from replicas, which a rolling restore restarts too.
 An author that is frozen between receiving the acknowledgements and noting their time, or between two uploads of one entry, still takes them for fresh.
+The author then [uploads the logged blob again](lost-logged-blob.md).
 
 **Cost.** A trustee whose commitment's submission fails proves it again. A replica that replaces a mixer uploads its keep list a second time.
 

@@ -16,6 +16,7 @@ import org.mixvote.trustee.board.ViewFeed;
 import org.mixvote.trustee.checkpoint.CheckpointComparison;
 import org.mixvote.trustee.checkpoint.CheckpointGuard;
 import org.mixvote.trustee.duty.AggregateShareDuty;
+import org.mixvote.trustee.duty.BlobRecoveryDuty;
 import org.mixvote.trustee.duty.CeremonyDuty;
 import org.mixvote.trustee.duty.DecryptionDuty;
 import org.mixvote.trustee.duty.DutyContext;
@@ -203,6 +204,7 @@ public final class Trustee implements AutoCloseable {
     runner.startDuty("early-shuffle", new EarlyShuffleDuty(context, shuffleCache, board));
     runner.startDuty(
         "shuffle", new ShuffleDuty(context, factorCache, shuffleCache, options.mayPostReady()));
+    runner.startDuty("blob-recovery", new BlobRecoveryDuty(context, board));
     runner.startDuty("decryption", new DecryptionDuty(context));
     runner.startDuty("aggregate-shares", new AggregateShareDuty(context));
     runner.startDuty(

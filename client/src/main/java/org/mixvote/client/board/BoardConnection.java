@@ -2,6 +2,7 @@ package org.mixvote.client.board;
 
 import io.vertx.core.Vertx;
 import io.vertx.core.http.HttpClientOptions;
+import java.io.IOException;
 import java.net.URI;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -15,6 +16,7 @@ import org.mixvote.election.participant.AddressSource;
 import org.mixvote.election.participant.TrusteeId;
 import org.mixvote.tlog.LogIdentity;
 import org.mixvote.tlog.blob.Blob;
+import org.mixvote.tlog.blob.BlobReference;
 import org.mixvote.tlog.blob.StoredBlob;
 import org.mixvote.tlog.checkpoint.CheckpointVerifier;
 import org.mixvote.tlog.checkpoint.Receipt;
@@ -83,6 +85,11 @@ public final class BoardConnection implements AutoCloseable {
   public CompletableFuture<StoredBlob> uploadBlob(
       Hash firstEntryHash, Blob blob, Map<TrusteeId, CompletableFuture<?>> deliveries) {
     return BlobUpload.start(verifier.getIdentity(), firstEntryHash, replicas, blob, deliveries);
+  }
+
+  /** Tells whether a quorum of replicas has a blob or lacks it, and throws if neither holds. */
+  public boolean isBlobStored(BlobReference reference) throws IOException {
+    return BlobProbe.isBlobStored(replicas, verifier.getIdentity().getQuorumSize(), reference.id());
   }
 
   /** Stores {@code blob} on one replica only, which does not make it part of the board. */

@@ -193,6 +193,12 @@ public record ElectionSnapshot(
     return holdsLease ? BlobShape.ofShuffle(turnout.voterCount()) : List.of();
   }
 
+  /** Tells whether {@code blob} fits an entry that {@code trustee} may post, or is logged. */
+  public boolean allowsUpload(TrusteeId trustee, BlobReference blob) {
+    return blobs.contains(blob)
+        || getAllowedUploads(trustee).stream().anyMatch(shape -> shape.matches(blob));
+  }
+
   /** Returns who is awaited, since when, and what happens next. */
   public Waiting getWaiting() {
     return Waiting.of(this);

@@ -138,8 +138,7 @@ final class BlobUploadRoutes implements RelayStorage, AutoCloseable {
 
   private void authorizeUpload(TrusteeId uploader, BlobReference reference) throws IOException {
     ElectionSnapshot snapshot = snapshots.get();
-    if (snapshot.getAllowedUploads(uploader).stream()
-        .noneMatch(shape -> shape.matches(reference))) {
+    if (!snapshot.allowsUpload(uploader, reference)) {
       throw new HttpStatusException(
           409,
           "upload_not_expected",

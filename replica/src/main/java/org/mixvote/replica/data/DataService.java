@@ -119,9 +119,9 @@ public final class DataService implements ReplicaBlobs, AutoCloseable {
     return reference -> relay.openBlob(reference, blobReader);
   }
 
-  /** See {@link BlobCatchUp}. */
+  /** Tells whether the {@link BlobCatchUp} is incomplete, or a logged blob cannot be copied. */
   public boolean lacksBlobs() {
-    return catchUp.lacksBlobs();
+    return catchUp.lacksBlobs() || replicator.hasFailedBlobs();
   }
 
   public BlobRelay getRelay() {
@@ -131,6 +131,11 @@ public final class DataService implements ReplicaBlobs, AutoCloseable {
   @Override
   public CompletableFuture<StoredBlob> uploadBlob(Blob blob) {
     return relay.uploadBlob(state.snapshots().get().getFirstEntryHash(), blob, peers);
+  }
+
+  @Override
+  public boolean isBlobStored(BlobReference reference) throws IOException {
+    return peers.isBlobStored(reference);
   }
 
   @Override

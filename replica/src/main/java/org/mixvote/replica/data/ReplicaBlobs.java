@@ -1,5 +1,6 @@
 package org.mixvote.replica.data;
 
+import java.io.IOException;
 import java.util.concurrent.CompletableFuture;
 import org.mixvote.common.Hash;
 import org.mixvote.election.state.cascade.Lease;
@@ -22,6 +23,9 @@ public interface ReplicaBlobs {
 
   /** Stores {@code blob} on a quorum of replicas. */
   CompletableFuture<StoredBlob> uploadBlob(Blob blob);
+
+  /** Tells whether a quorum of replicas has a blob or lacks it, and throws if neither holds. */
+  boolean isBlobStored(BlobReference reference) throws IOException;
 
   /** Stores {@code blob} on one replica. */
   CompletableFuture<?> sendBlob(int replicaIndex, Blob blob);

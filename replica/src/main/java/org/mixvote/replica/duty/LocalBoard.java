@@ -77,6 +77,11 @@ public final class LocalBoard implements TrusteeBoard {
   }
 
   @Override
+  public boolean isBlobStored(BlobReference reference) throws IOException {
+    return data.isBlobStored(reference);
+  }
+
+  @Override
   public CompletableFuture<?> sendBlob(int replicaIndex, Blob blob) {
     return data.sendBlob(replicaIndex, blob);
   }

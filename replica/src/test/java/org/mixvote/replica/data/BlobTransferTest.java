@@ -22,6 +22,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.mixvote.board.blob.BlobStore;
+import org.mixvote.client.board.BoardConnection;
 import org.mixvote.client.board.BoardSource;
 import org.mixvote.election.entry.CommitmentMessage;
 import org.mixvote.election.participant.Address;
@@ -141,12 +142,7 @@ class BlobTransferTest {
     BlobStore store = BlobStore.open(directory.resolve("replica-0"));
     store.writeBlob(blob);
     store.writeBlob(proofRecords);
-    driver.postMessage(
-        MIXER,
-        new CommitmentMessage(
-            ELECTION.acknowledgeBlob(blob.getReference()),
-            ELECTION.acknowledgeBlob(proofRecords.getReference()),
-            new PlaceholderMessages(ELECTION).createCommitment(MIXER).proof()));
+    postCommitment(proofRecords);
     try (DataCluster cluster = new DataCluster(ELECTION, directory)) {
       cluster.publishLog(driver);
       while (!IntStream.range(0, 7).allMatch(index -> Files.exists(getChunkFile(index, blob)))) {
@@ -155,6 +151,50 @@ class BlobTransferTest {
       Files.write(getChunkFile(4, blob), new byte[33 * ROLL_SIZE]);
       assertThat(cluster.openPublicSource(4).openBlob(blob.getReference()).readAllBytes())
           .isEqualTo(blob.readChunk(0));
+    }
+  }
+
+  /** Two replicas falsely claim to store every blob. */
+  @Test
+  void lostBlobIsReportedUntilItsAuthorUploadsItAgain() throws IOException {
+    MemoryBlob proofRecords = MemoryBlob.of(130, new byte[130 * ROLL_SIZE]);
+    for (int index = 0; index < 7; index++) {
+      BlobStore.open(directory.resolve("replica-" + index)).writeBlob(proofRecords);
+    }
+    BlobStore.open(directory.resolve("replica-6")).writeDescriptor(blob.getDescriptor());
+    BiConsumer<Integer, Router> mocks =
+        (index, router) -> {
+          // A peer's 503 would be retried for 30 s.
+          router.addGet(
+              "/blob/*path",
+              DataCluster.MOCK_LIMIT,
+              _ -> CompletableFuture.failedFuture(StaticResponses.createNotFound("mock")));
+          if (index < 2) {
+            router.addPost(
+                "/blob/:id/acknowledgement",
+                0,
+                DataCluster.MOCK_LIMIT,
+                _ -> CompletableFuture.completedFuture(Response.ofBytes(new byte[64])));
+          }
+        };
+    try (DataCluster cluster = new DataCluster(ELECTION, directory, mocks)) {
+      DataService replica = cluster.services.get(3);
+      waitForLacksBlobs(replica, false);
+      postCommitment(proofRecords);
+      cluster.publishLog(driver);
+      BoardConnection author = cluster.connectAsMixer();
+
+      waitForLacksBlobs(replica, true);
+      assertThat(author.isBlobStored(blob.getReference())).isFalse();
+
+      author.uploadBlob(ELECTION.getFirstEntryHash(), blob, Map.of()).join();
+
+      assertThat(author.isBlobStored(blob.getReference())).isTrue();
+      waitForLacksBlobs(replica, false);
+
+      Files.delete(getChunkFile(3, blob));
+
+      waitForLacksBlobs(replica, true);
     }
   }
 
@@ -179,6 +219,21 @@ class BlobTransferTest {
       assertThatThrownBy(acknowledge::get).hasMessageContaining("missing chunks");
       replica.put(path + "/0", blob.readChunk(0), 0, TIMEOUT).join();
       assertThat(acknowledge.get().getBody()).hasSize(64);
+    }
+  }
+
+  private void postCommitment(Blob proofRecords) {
+    driver.postMessage(
+        MIXER,
+        new CommitmentMessage(
+            ELECTION.acknowledgeBlob(blob.getReference()),
+            ELECTION.acknowledgeBlob(proofRecords.getReference()),
+            new PlaceholderMessages(ELECTION).createCommitment(MIXER).proof()));
+  }
+
+  private static void waitForLacksBlobs(DataService replica, boolean expected) throws IOException {
+    while (replica.lacksBlobs() != expected) {
+      Futures.sleep(Duration.ofMillis(20));
     }
   }
 

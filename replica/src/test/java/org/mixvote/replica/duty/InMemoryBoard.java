@@ -75,6 +75,10 @@ final class InMemoryBoard {
     return election.acknowledgeBlob(blob.getReference());
   }
 
+  void deleteBlob(BlobReference reference) {
+    blobs.remove(reference);
+  }
+
   Blob openBlob(BlobReference reference) throws IOException {
     return Optional.ofNullable(blobs.get(reference))
         .orElseThrow(() -> new IOException("blob " + reference.id() + " is not stored"));
@@ -132,6 +136,11 @@ final class InMemoryBoard {
     @Override
     public CompletableFuture<StoredBlob> uploadBlob(Blob blob) {
       return CompletableFuture.completedFuture(storeBlob(blob));
+    }
+
+    @Override
+    public boolean isBlobStored(BlobReference reference) {
+      return blobs.containsKey(reference);
     }
 
     @Override

@@ -98,6 +98,11 @@ final class Interceptor {
     }
 
     @Override
+    public boolean isBlobStored(BlobReference reference) throws IOException {
+      return board.isBlobStored(reference);
+    }
+
+    @Override
     public CompletableFuture<?> sendBlob(int replicaIndex, Blob blob) {
       return isTransferFailing.getAsBoolean()
           ? CompletableFuture.failedFuture(new IOException("injected upload failure"))

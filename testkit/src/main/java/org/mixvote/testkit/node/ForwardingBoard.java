@@ -46,6 +46,11 @@ abstract class ForwardingBoard implements TrusteeBoard {
   }
 
   @Override
+  public boolean isBlobStored(BlobReference reference) throws IOException {
+    return delegate.isBlobStored(reference);
+  }
+
+  @Override
   public CompletableFuture<?> sendBlob(int replicaIndex, Blob blob) {
     return delegate.sendBlob(replicaIndex, blob);
   }

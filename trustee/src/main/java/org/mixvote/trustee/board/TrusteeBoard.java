@@ -7,6 +7,7 @@ import org.mixvote.election.entry.TrusteeMessage;
 import org.mixvote.election.state.cascade.Lease;
 import org.mixvote.tlog.blob.Blob;
 import org.mixvote.tlog.blob.BlobReader;
+import org.mixvote.tlog.blob.BlobReference;
 import org.mixvote.tlog.blob.StoredBlob;
 import org.mixvote.tlog.checkpoint.CertifiedCheckpoint;
 import org.mixvote.trustee.relay.Announcements;
@@ -27,6 +28,9 @@ public interface TrusteeBoard extends BlobReader {
 
   /** Stores {@code blob} at a quorum of replicas. Cancelling the future abandons the upload. */
   CompletableFuture<StoredBlob> uploadBlob(Blob blob);
+
+  /** Tells whether a quorum of replicas has a blob or lacks it, and throws if neither holds. */
+  boolean isBlobStored(BlobReference reference) throws IOException;
 
   /**
    * Stores {@code blob} at one replica, off the board. Cancelling the future abandons the upload.

@@ -46,8 +46,7 @@ final class Upload implements AutoCloseable {
             "upload of blob " + reference.id() + " failed: " + exception.getCause(), exception);
       } catch (TimeoutException exception) {
         cancellationCheck.run();
-        if (context.getNewestSnapshot().getAllowedUploads(context.self()).stream()
-            .noneMatch(shape -> shape.matches(reference))) {
+        if (!context.getNewestSnapshot().allowsUpload(context.self(), reference)) {
           throw new IOException("the board no longer expects blob " + reference.id(), exception);
         }
       }

@@ -84,6 +84,11 @@ final class RemoteBoard implements TrusteeBoard, AutoCloseable {
   }
 
   @Override
+  public boolean isBlobStored(BlobReference reference) throws IOException {
+    return connection.isBlobStored(reference);
+  }
+
+  @Override
   public CompletableFuture<?> sendBlob(int replicaIndex, Blob blob) {
     return connection.sendBlob(views.getFirstEntryHash(), replicaIndex, blob);
   }
