@@ -7,4 +7,6 @@ down behind its proxy, the page would blame the voter's connection.
 
 **Fix.** The supplied configuration answers them in the API's form. A dead replica stays a 502, because clients retry a 503 for 30 s.
 
+**Failed.** A location with its own headers inherits none, so the first version lost HSTS, as a second tester (model) found. It also passed on 504.
+
 **Cost.** Operators must install the new configuration.

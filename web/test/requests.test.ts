@@ -198,6 +198,18 @@ for (const [name, fields] of Object.entries(FALSE_FIELDS)) {
   }
 }
 
+test("f replicas cannot hide the shuffles of a sealed cascade", async (context) => {
+  const { mock, pollStatus } = startNetwork(context);
+  mock.stage = "closed";
+  mock.alterStatus = (status) => ({
+    ...status,
+    phase: "embargoed",
+    cascade:
+      status.replica.index < 2 ? [] : [{ node: MIXER, start_time_ms: 1, outcome: "accepted" }],
+  });
+  assert.equal((await pollStatus()).status?.cascade.length, 1);
+});
+
 test("any f + 1 finished logs of different lengths show the result", async (context) => {
   const { mock, pollStatus } = startNetwork(context, (index) => (index < 3 ? undefined : Infinity));
   mock.stage = "counted";

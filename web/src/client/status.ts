@@ -149,7 +149,8 @@ export function getClaim(status: Status): string {
     close_time_ms,
     hasClosed(status) && [turnout.voter_count, listExclusions(status)],
     // Entries after the outcome change only a trustee's `decrypted`, which the schema drops.
-    result && [result, waiting.since_time_ms, status.trustees, status.cascade],
+    hasClosed(status) && phase !== "mixing" && [status.trustees, status.cascade],
+    result && [result, waiting.since_time_ms],
   ]);
 }
 

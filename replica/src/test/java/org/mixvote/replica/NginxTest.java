@@ -126,7 +126,11 @@ class NginxTest {
   @Test
   void letsBrowsersReadItsOwnErrors() throws IOException {
     assertThat(sendPlainRequest("GET /v1/status HTTP/1.0"))
-        .contains("HTTP/1.1 502", "Access-Control-Allow-Origin: *", "\"unreachable\"");
+        .contains(
+            "HTTP/1.1 502",
+            "Strict-Transport-Security",
+            "Access-Control-Allow-Origin: *",
+            "\"unreachable\"");
     assertThat(sendPlainRequest("POST /v1/entries HTTP/1.0\r\nContent-Length: 1000000"))
         .contains("HTTP/1.1 413", "Access-Control-Allow-Origin: *", "\"body_too_large\"");
   }
