@@ -17,3 +17,5 @@ change none of these, so finished logs of any length agree.
 **Cost.** One more confirmation for each exclusion.
 
 **Test.** "f replicas cannot show a false …" and "any f + 1 finished logs of different lengths show the result" in `web/test/requests.test.ts`.
+
+A second tester (model) made one replica hide all shuffles during an embargo. The steps are now confirmed from the seal on ("sealed cascade" in `requests.test.ts`).
