@@ -92,20 +92,24 @@ final class ExternalSorter implements Closeable {
     }
   }
 
-  /** The file is owner-only, and unlinked once it is open for reading: it holds personal data. */
   private void storeRun() throws IOException {
     Arrays.parallelSort(run, 0, recordCount, Arrays::compareUnsigned);
+    try (OutputStream output = createRunFile()) {
+      for (int index = 0; index < recordCount; index++) {
+        RecordFile.writeRecord(output, run[index]);
+      }
+    }
+    recordCount = 0;
+  }
+
+  /** The file is owner-only, and unlinked before it is written: it holds personal data. */
+  private OutputStream createRunFile() throws IOException {
     Path file = Files.createTempFile(directory, "sort", DurableFiles.TEMPORARY_SUFFIX);
     try {
-      try (OutputStream output = new BufferedOutputStream(Files.newOutputStream(file), 1 << 16)) {
-        for (int index = 0; index < recordCount; index++) {
-          RecordFile.writeRecord(output, run[index]);
-        }
-      }
       storedRuns.add(new RecordFile(file));
+      return new BufferedOutputStream(Files.newOutputStream(file), 1 << 16);
     } finally {
       Files.delete(file);
     }
-    recordCount = 0;
   }
 }

@@ -15,14 +15,16 @@ final class IrregularRows {
 
   private record Entry(Hash hash, CsvReader.Row row) {}
 
+  private final VoterColumns columns;
   private final CsvReader.Header header;
   private final int minimumCellCount;
   private final Queue<Entry> sample = new PriorityQueue<>(Comparator.comparing(Entry::hash));
   private long totalRowCount;
   private long irregularRowCount;
 
-  IrregularRows(CsvReader.Header header, int minimumCellCount) {
-    this.header = header;
+  IrregularRows(VoterColumns columns, int minimumCellCount) {
+    this.columns = columns;
+    header = columns.getHeader();
     this.minimumCellCount = minimumCellCount;
   }
 
@@ -36,7 +38,7 @@ final class IrregularRows {
     }
     irregularRowCount++;
     if (String.join(",", row.cells()).length() <= MAXIMUM_SAMPLED_ROW_LENGTH) {
-      sample.add(new Entry(RowSorter.hashCells(row), row));
+      sample.add(new Entry(RowSorter.hashRow(columns, row), row));
       if (sample.size() > SAMPLE_SIZE) {
         sample.remove();
       }

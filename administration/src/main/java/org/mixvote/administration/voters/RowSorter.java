@@ -13,8 +13,12 @@ import org.mixvote.administration.input.CsvReader;
 import org.mixvote.common.ByteReader;
 import org.mixvote.common.ByteWriter;
 import org.mixvote.common.Hash;
+import org.mixvote.common.MalformedDataException;
 
-/** Sorts rows on disk by a hash of their text, which gives one order for every order of a file. */
+/**
+ * Sorts rows on disk by a hash of their id, which gives one order for every order of a file. Rows
+ * that repeat an id come last, because repeated headers could otherwise fill a sample.
+ */
 final class RowSorter implements Closeable {
   /** A longer row takes several records, which bounds the memory of a run. */
   private static final int CHUNK_LENGTH = 256;
@@ -24,18 +28,30 @@ final class RowSorter implements Closeable {
   /** The hashes of the cells and lines, the line number, and the chunk's offset. */
   private static final int KEY_LENGTH = HASH_LENGTH + Integer.BYTES + Long.BYTES + Integer.BYTES;
 
+  private final VoterColumns columns;
   private final ExternalSorter chunks;
+  private final ExternalSorter repeatedChunks;
+  private final ByteArrayOutputStream partialRow = new ByteArrayOutputStream();
+  private byte[] previousHash = {};
 
-  RowSorter(Path directory) {
+  RowSorter(VoterColumns columns, Path directory) {
+    this.columns = columns;
     chunks = new ExternalSorter(directory);
+    repeatedChunks = new ExternalSorter(directory);
   }
 
-  static Hash hashCells(CsvReader.Row row) {
-    return encodeCells(row).toHash();
+  /** Is equal for all spreadsheet forms of a valid id. */
+  static Hash hashRow(VoterColumns columns, CsvReader.Row row) {
+    try {
+      return Hash.compute(
+          VoterCells.parseId(columns.readCells(row, FieldName.of(VoterField.ID))).getBytes(UTF_8));
+    } catch (MalformedDataException _) {
+      return encodeCells(row).toHash();
+    }
   }
 
   void addRow(CsvReader.Row row) throws IOException {
-    byte[] hash = Arrays.copyOf(hashCells(row).toBytes(), HASH_LENGTH);
+    byte[] hash = Arrays.copyOf(hashRow(columns, row).toBytes(), HASH_LENGTH);
     byte[] encodedRow =
         encodeCells(row)
             .writeList(row.lines(), RowSorter::writeText)
@@ -58,23 +74,34 @@ final class RowSorter implements Closeable {
 
   /** Passes all rows to {@code consumer} in order. Call it once, after the last addition. */
   void drainRows(IOConsumer<CsvReader.Row> consumer) throws IOException {
-    ByteArrayOutputStream encodedRow = new ByteArrayOutputStream();
     chunks.drainRecords(
         record -> {
-          ByteReader reader = new ByteReader(record);
-          reader.readBytes(KEY_LENGTH);
-          boolean isLastChunk = reader.readBoolean();
-          encodedRow.writeBytes(reader.readBytes(reader.getRemainingByteCount()));
-          if (isLastChunk) {
-            consumer.accept(ByteReader.decodeFully(encodedRow.toByteArray(), RowSorter::readRow));
-            encodedRow.reset();
+          if (Arrays.equals(Arrays.copyOf(record, HASH_LENGTH), previousHash)) {
+            repeatedChunks.addRecord(record);
+          } else {
+            readChunk(record, consumer);
           }
         });
+    repeatedChunks.drainRecords(record -> readChunk(record, consumer));
   }
 
   @Override
   public void close() throws IOException {
-    chunks.close();
+    try (repeatedChunks) {
+      chunks.close();
+    }
+  }
+
+  private void readChunk(byte[] record, IOConsumer<CsvReader.Row> consumer) throws IOException {
+    ByteReader reader = new ByteReader(record);
+    reader.readBytes(KEY_LENGTH);
+    boolean isLastChunk = reader.readBoolean();
+    partialRow.writeBytes(reader.readBytes(reader.getRemainingByteCount()));
+    if (isLastChunk) {
+      consumer.accept(ByteReader.decodeFully(partialRow.toByteArray(), RowSorter::readRow));
+      partialRow.reset();
+      previousHash = Arrays.copyOf(record, HASH_LENGTH);
+    }
   }
 
   private static ByteWriter encodeCells(CsvReader.Row row) {

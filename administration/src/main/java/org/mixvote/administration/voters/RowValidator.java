@@ -58,7 +58,7 @@ final class RowValidator {
     this.key = key;
     this.issuedRoll = issuedRoll;
     enclosedRows = new EnclosedRows(columns, selector);
-    irregularRows = new IrregularRows(columns.getHeader(), selector.getMinimumCellCount());
+    irregularRows = new IrregularRows(columns, selector.getMinimumCellCount());
     this.report = report;
     this.candidates = candidates;
   }
@@ -69,7 +69,7 @@ final class RowValidator {
    */
   void validateRows(CsvReader csv, Path temporaryDirectory) throws IOException {
     try (pipeline;
-        RowSorter sorter = new RowSorter(temporaryDirectory)) {
+        RowSorter sorter = new RowSorter(columns, temporaryDirectory)) {
       csv.readRows(row -> splitRow(csv, row, sorter));
       sorter.drainRows(this::addPendingRow);
       // The last rows may be too few to compare with each other.

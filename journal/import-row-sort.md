@@ -1,0 +1,13 @@
+# Sorting the rows caused three faults
+
+**Found by** a tester (model), with `election check-voters`, in the change that made rejections independent of the row order.
+
+| Symptom | Cause | Fix |
+| --- | --- | --- |
+| With a header every 50 rows, US envelopes had the continental order | Equal rows sorted together, and filled the sample that gives the country | Rows that repeat an id come last |
+| `703097`, `703097.0` and `'703097` gave 294, 293 and 296 rejections | The hash of the raw cells selected other samples | The hash is that of the parsed id |
+| SIGTERM left a file with whole rows, unused columns included | A run was unlinked only after it was written | It is unlinked first |
+
+**Cost.** None. The sort itself needs more heap: 128 MiB no longer suffice for 200,000 rows of 32 columns.
+
+**Test.** `RowSorterTest` for the first. The others have only the tester's scripts.
