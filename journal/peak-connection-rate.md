@@ -8,4 +8,17 @@ networks. Each requested the page, the manifest, the status or a credential, and
 **Result,** of one run. 2,278 of 126,000 connections failed, nearly all in one interval of 10 s, in which the handshake queue refused them and the p99 was 2.4 s.
 The cause of that interval is unknown. The last 30 s had no failure and a p99 of at most 169 ms. Idle connections were evicted throughout, and the replica stayed ready.
 
-So nothing crashed or collapsed. Whole voters, with their retries and casts, remain unmeasured at this rate.
+So nothing crashed or collapsed.
+
+## Whole voters
+
+A generator loaded the page, looked up a credential and cast a real ballot, with pauses of 13 s and roughly the page's hedging and retries. Replica 0 had 8 cores, 20,000 descriptors
+and new TLS connections from each voter. The other six shared 9 or 10 cores and pooled connections. Each row is one run.
+
+| Pooled connections | Time at 2,500 a second | Voters | Receipts | Counted |
+| --- | --- | --- | --- | --- |
+| HTTP/1.1; the generator ran out of descriptors | 60 s | 167,500 | 34,902 | 39,417 |
+| HTTP/2 | 50 s | 151,500 | 145,658 | 145,723 |
+
+No node crashed, and all were ready afterwards. In the second run, 5,447 of the 5,842 voters who gave up did so at the page, and about 75,000 requests to replica 0 lost their
+connection. Its cores were 38% idle, while the generator's and the other replicas' were saturated. So the fault may be the generator's, or lie in the eviction of connections. That is open.
