@@ -65,6 +65,12 @@ Warning of every tie in a row of another count gave 3,156 warnings in 12,076 cle
 | A changed envelope without a finding, at 1% or 10% damage, of 5,130 | 1,123 | 275, of which `c8ae316` found 44 |
 | Of these 5,130, rejected | 3,603 | 2,635 |
 
+Each of the 4 is the only new rejection in its list, and its message names the line and the cause. The three that were read have another cell count than their neighbours, and fit
+either way: `Suramos;Active` under `city;Status;postal vote`, where both last columns hold `Active`.
+
+A row that omits an empty last cell of a used column is rejected, as in `194d8c7`. That stays: `1,Ann,Way 1` under `id,name,address,language` has the form of a row without
+its name or address, and the message gives both cell counts.
+
 At 70% and 100% damage, both miss a large part of the envelopes, and the redesign misses more of those with a missing cell or separator.
 
 **Cost.** Many damaged rows that were rejected now get a warning, and the code is longer. A list that omits empty cells and has a previous status after

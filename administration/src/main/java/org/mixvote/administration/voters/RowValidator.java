@@ -209,7 +209,12 @@ final class RowValidator {
 
   private void validateBatch(List<SelectedRow> batch) throws IOException {
     if (parser == null) {
-      List<CsvReader.Row> rows = batch.stream().map(SelectedRow::row).limit(SAMPLE_SIZE).toList();
+      List<CsvReader.Row> rows =
+          batch.stream()
+              .filter(selected -> selected.structureError().isEmpty())
+              .map(SelectedRow::row)
+              .limit(SAMPLE_SIZE)
+              .toList();
       country = country.or(() -> CountryInference.inferCountry(columns, rows));
       parser = new VoterParser(columns, country, ListConventions.infer(columns, rows));
     }

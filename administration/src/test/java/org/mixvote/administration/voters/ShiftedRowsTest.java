@@ -10,6 +10,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -31,9 +32,11 @@ class ShiftedRowsTest {
       GeneratedList list = new GeneratedList(seed);
       if (!list.canLackUsedCells()) {
         ImportSummary summary = checkList(list);
-        assertThat(summary.rejectedCount())
+        assertThat(readReportedLines(severity -> !severity.equals("warning")))
             .as("seed %s: %s", seed, summary.firstFindings())
-            .isLessThanOrEqualTo(list.hasSingleShortRow() ? 1 : 0);
+            .hasSize(Math.toIntExact(summary.rejectedCount()))
+            .allMatch(
+                lineNumber -> list.hasSingleShortRow() && lineNumber == list.getRowCount() + 1);
         rowCount += summary.rowCount();
         warningCount += summary.warningCount();
       }
@@ -77,9 +80,15 @@ class ShiftedRowsTest {
 
   private Set<Integer> findReportedLines(GeneratedList list) throws IOException {
     checkList(list);
+    return readReportedLines(_ -> true);
+  }
+
+  private Set<Integer> readReportedLines(Predicate<String> severityFilter) throws IOException {
     return Files.readAllLines(directory.resolve("report")).stream()
         .skip(1)
-        .map(line -> Integer.valueOf(line.substring(0, line.indexOf(',')).replace("\"", "")))
+        .map(line -> line.replace("\"", "").split(",", 3))
+        .filter(cells -> severityFilter.test(cells[1]))
+        .map(cells -> Integer.valueOf(cells[0]))
         .collect(Collectors.toSet());
   }
 
