@@ -6,6 +6,7 @@ import java.nio.file.Path;
 import java.util.Optional;
 import org.mixvote.board.state.DueEntries;
 import org.mixvote.board.state.Entry;
+import org.mixvote.election.entry.ElectionEntry;
 import org.mixvote.election.entry.RescheduleEntry;
 import org.mixvote.election.state.ElectionSnapshot;
 import org.mixvote.election.state.ElectionState;
@@ -18,8 +19,11 @@ import org.mixvote.tlog.entry.Tick;
  */
 record DuePostponements(Path dataDirectory, ElectionState state) implements DueEntries {
   @Override
-  public boolean isDue(Entry entry, long timeMillis) {
-    return isCloseDue(timeMillis) && RescheduleEntry.isReschedule(entry.getBytes());
+  public boolean isDue(Entry entry, long earliestMillis, long latestMillis) {
+    return isCloseDue(latestMillis)
+        && RescheduleEntry.isReschedule(entry.getBytes())
+        && ElectionEntry.fromEntry(entry.getBytes()) instanceof RescheduleEntry postponement
+        && postponement.reschedule().closingTimeMs() > earliestMillis;
   }
 
   @Override

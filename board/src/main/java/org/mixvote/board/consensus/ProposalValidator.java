@@ -73,13 +73,16 @@ final class ProposalValidator {
   }
 
   private boolean carriesDueEntry(Block block) {
-    long latestMillis =
-        context.getHost().getWallTimeMillis() + context.getTimeouts().clockSkewMillis();
+    long localMillis = context.getHost().getWallTimeMillis();
+    long skewMillis = context.getTimeouts().clockSkewMillis();
     return block.getTimeMillis() == ledger.getLastTickMillis() + 1
         && !block.getPayload().isEmpty()
         && stateMachine
             .getDueEntries()
-            .isDue(block.getPayload().getFirst(), Math.max(latestMillis, block.getTimeMillis()));
+            .isDue(
+                block.getPayload().getFirst(),
+                localMillis - skewMillis,
+                Math.max(localMillis + skewMillis, block.getTimeMillis()));
   }
 
   /**

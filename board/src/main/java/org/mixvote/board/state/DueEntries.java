@@ -11,7 +11,7 @@ public interface DueEntries {
   DueEntries NONE =
       new DueEntries() {
         @Override
-        public boolean isDue(Entry entry, long timeMillis) {
+        public boolean isDue(Entry entry, long earliestMillis, long latestMillis) {
           return false;
         }
 
@@ -21,8 +21,11 @@ public interface DueEntries {
         }
       };
 
-  /** Returns whether {@code entry} has a deadline that {@code timeMillis} has reached. */
-  boolean isDue(Entry entry, long timeMillis);
+  /**
+   * Returns whether {@code entry} has a deadline that {@code latestMillis} has reached, and has not
+   * expired at {@code earliestMillis}. The entry has passed preverification.
+   */
+  boolean isDue(Entry entry, long earliestMillis, long latestMillis);
 
   /**
    * Returns an entry that this replica holds, that is valid after a tick 1 ms later than the last,
