@@ -7,6 +7,6 @@
 **Fix.** After the catch-up, a conflict raises the trustee's fork alarm. The replica stores both checkpoints, refuses ballots and keeps serving.
 The comparison waits until its own certified checkpoint is as large as the peer's, so that the pair is evidence.
 
-**Limit.** A replica that receives a decided block of the other branch still stops, since it can neither append nor refute that block.
+**Limit.** A replica that receives a decided block of the other branch still stopped, until [a later fix](fork-without-an-alarm.md).
 
 **Test.** `BoardTest#runningReplicaReportsALateConflictingCheckpointAndContinues`.

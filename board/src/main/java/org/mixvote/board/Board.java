@@ -26,6 +26,7 @@ import org.mixvote.board.storage.RocksBoardStore;
 import org.mixvote.board.storage.StoreOwner;
 import org.mixvote.board.storage.StoredLog;
 import org.mixvote.common.Hash;
+import org.mixvote.common.VerificationException;
 import org.mixvote.tlog.LogIdentity;
 import org.mixvote.tlog.LogReader;
 import org.mixvote.tlog.checkpoint.CertifiedCheckpoint;
@@ -157,8 +158,11 @@ public final class Board implements LogReader, AutoCloseable {
     return runtime.getPublisher().awaitCheckpoint(minimumSize);
   }
 
-  /** Completes if a peer shows a conflicting checkpoint after the catch-up. The board continues. */
-  public CompletableFuture<ForkException> awaitFork() {
+  /**
+   * Completes if the log has forked, with a {@link ForkException} if two certified checkpoints show
+   * that. A board that has caught up continues.
+   */
+  public CompletableFuture<VerificationException> awaitFork() {
     return runtime.awaitFork();
   }
 

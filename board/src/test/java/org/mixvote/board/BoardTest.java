@@ -123,14 +123,7 @@ class BoardTest {
   void diskOfALongerForkStopsAtThePeersCheckpoints() throws IOException {
     try (BoardCluster fork = new BoardCluster(directory.resolve("fork"), 4);
         BoardCluster cluster = new BoardCluster(directory, 4)) {
-      fork.startAndAwaitVoting();
-      for (CompletableFuture<SubmissionResult> result :
-          IntStream.range(0, 2000)
-              .mapToObj(index -> fork.getBoard(3).submit(createEntry("key" + index, "x")))
-              .toList()) {
-        assertThat(Futures.await(result)).isInstanceOf(SubmissionResult.Logged.class);
-      }
-      fork.stopAllReplicas();
+      createLongLog(fork);
       cluster.startAndAwaitVoting();
       cluster.stopReplica(3);
       cluster.removeDisk(3);
@@ -161,12 +154,35 @@ class BoardTest {
       cluster.startReplica(3, host -> replaceReplyCheckpoint(host, conflicting));
       CompletableFuture.anyOf(board.awaitFork(), board.getTermination()).join();
 
-      ForkException evidence = board.awaitFork().join();
+      ForkException evidence = (ForkException) board.awaitFork().join();
       assertThat(evidence.getFirst()).isEqualTo(conflicting.orElseThrow());
       assertThat(evidence.getSecond().getSize())
           .isGreaterThanOrEqualTo(evidence.getFirst().getSize());
       assertThat(Futures.await(board.submit(createEntry("key", "value"))))
           .isInstanceOf(SubmissionResult.Logged.class);
+    }
+  }
+
+  @Test
+  void runningReplicasGetEvidenceFromALateReplicaOfALongerFork() throws Exception {
+    try (BoardCluster fork = new BoardCluster(directory.resolve("fork"), 4);
+        BoardCluster cluster = new BoardCluster(directory, 4)) {
+      createLongLog(fork);
+      cluster.removeDisk(3);
+      Files.move(fork.getDirectory(3), cluster.getDirectory(3));
+      for (int index = 0; index < 3; index++) {
+        cluster.startReplica(index);
+      }
+      waitUntil(() -> IntStream.range(0, 3).allMatch(index -> cluster.getBoard(index).isReady()));
+
+      cluster.startReplica(3);
+
+      for (int index = 0; index < 3; index++) {
+        ForkException evidence = (ForkException) cluster.getBoard(index).awaitFork().get();
+        assertThat(evidence.getFirst().getSize()).isLessThan(2000);
+        assertThat(evidence.getSecond().getSize()).isGreaterThan(2000);
+        assertThat(cluster.getBoard(index).getTermination()).isNotDone();
+      }
     }
   }
 
@@ -298,6 +314,17 @@ class BoardTest {
       assertThat(Futures.await(board.submit(createEntry("key", "value"))))
           .isInstanceOf(SubmissionResult.Unavailable.class);
     }
+  }
+
+  private static void createLongLog(BoardCluster cluster) throws IOException {
+    cluster.startAndAwaitVoting();
+    for (CompletableFuture<SubmissionResult> result :
+        IntStream.range(0, 2000)
+            .mapToObj(index -> cluster.getBoard(3).submit(createEntry("key" + index, "x")))
+            .toList()) {
+      assertThat(Futures.await(result)).isInstanceOf(SubmissionResult.Logged.class);
+    }
+    cluster.stopAllReplicas();
   }
 
   private static ReplicaHost replaceReplyCheckpoint(

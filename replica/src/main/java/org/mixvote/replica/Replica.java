@@ -55,6 +55,7 @@ import org.slf4j.LoggerFactory;
 public final class Replica implements AutoCloseable {
   private static final Logger LOGGER = LoggerFactory.getLogger(Replica.class);
   private static final int MAXIMUM_START_ATTEMPT_COUNT = 3;
+  private static final long FORK_CHECK_INTERVAL_MS = 1000;
 
   private final ReplicaConfiguration configuration;
   private final Manifest manifest;
@@ -201,6 +202,9 @@ public final class Replica implements AutoCloseable {
     NodeMonitor monitor = new NodeMonitor(vertx, manifest, configuration.addresses(), key, clock);
     resources.addResource(monitor);
     board.addCheckpointListener(_ -> forkAlarm.recordObservations(monitor.collectObservations()));
+    // A fork can halt the board, which then certifies no further checkpoint.
+    vertx.setPeriodic(
+        FORK_CHECK_INTERVAL_MS, _ -> forkAlarm.recordObservations(monitor.collectObservations()));
     StatusReporter reporter =
         new StatusReporter(configuration.getReplicaIndex(), turnoutHistory, monitor);
     ReplicaApi api = createApi(board, state, finalLog, forkAlarm, reporter);

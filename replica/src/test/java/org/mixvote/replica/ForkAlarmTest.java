@@ -78,6 +78,22 @@ class ForkAlarmTest {
   }
 
   @Test
+  @Timeout(60)
+  void replicaOfAHaltedBoardActsOnReportedForks() throws IOException {
+    try (LocalElection local = new LocalElection(directory, 4, 1);
+        HttpEndpoint endpoint = local.openEndpoint(0)) {
+      Files.createDirectories(directory.resolve("mixer/fork-evidence"));
+      local.startMixer();
+      local.startReplica(0);
+
+      while (Files.notExists(directory.resolve("replica-0/trustee/reported-fork"))) {
+        Futures.sleep(Duration.ofMillis(100));
+      }
+      assertThat(postBallot(endpoint, new byte[1])).isEqualTo("503 fork_alarm");
+    }
+  }
+
+  @Test
   void storedEvidenceRaisesTheAlarmAtTheStart() throws IOException {
     Files.createDirectory(directory.resolve("fork-evidence"));
 

@@ -84,9 +84,11 @@ final class InstanceMessages {
         : Optional.empty();
   }
 
-  /** Returns a block with a COMMIT quorum from any round. */
+  /** Returns a block that extends the log and has a COMMIT quorum from any round. */
   Optional<CertifiedBlock> findDecidedBlock() {
-    return commits.findCertificate(this::findBlock);
+    return commits
+        .findCertificate(this::findBlock)
+        .filter(decided -> ledger.isExtendedBy(decided.block()));
   }
 
   boolean hasPrepareVote(int signerIndex, int round) {

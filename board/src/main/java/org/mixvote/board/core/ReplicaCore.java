@@ -21,6 +21,7 @@ import org.mixvote.board.message.BlockRequest;
 import org.mixvote.board.message.BlockResponse;
 import org.mixvote.board.message.CertifiedBlock;
 import org.mixvote.board.message.ConsensusMessage;
+import org.mixvote.board.message.ForkProof;
 import org.mixvote.board.message.Forward;
 import org.mixvote.board.message.Heartbeat;
 import org.mixvote.board.message.JoinReply;
@@ -30,6 +31,7 @@ import org.mixvote.board.message.Preview;
 import org.mixvote.board.message.Probe;
 import org.mixvote.board.recovery.BlockFetcher;
 import org.mixvote.board.recovery.BlockServer;
+import org.mixvote.board.recovery.ForkDetector;
 import org.mixvote.board.recovery.NonceRateLimiter;
 import org.mixvote.board.recovery.Rejoin;
 import org.mixvote.board.state.BoardStatus;
@@ -38,7 +40,7 @@ import org.mixvote.board.state.Participation;
 import org.mixvote.board.state.StateMachine;
 import org.mixvote.board.state.SubmissionResult;
 import org.mixvote.common.Hash;
-import org.mixvote.tlog.checkpoint.ForkException;
+import org.mixvote.common.VerificationException;
 
 /**
  * All protocol logic of one replica. It is deterministic, single-threaded, and does I/O only
@@ -61,6 +63,7 @@ public final class ReplicaCore {
   private final CheckpointCertifier certifier;
   private final BlockServer blockServer;
   private final BlockFetcher blockFetcher;
+  private final ForkDetector forkDetector;
   private final Rejoin rejoin;
 
   /**
@@ -86,8 +89,11 @@ public final class ReplicaCore {
         new Consensus(context, stateMachine, ledger, mempool, forwardReceiver, peers, prober);
     certifier = new CheckpointCertifier(context, ledger);
     blockServer = new BlockServer(context, ledger);
-    blockFetcher = new BlockFetcher(context, ledger, peers, preverifier, this::appendBlocks);
-    rejoin = new Rejoin(context, ledger, peers, certifier, nonce);
+    forkDetector = new ForkDetector(context, certifier);
+    rejoin = new Rejoin(context, ledger, peers, certifier, forkDetector, nonce);
+    blockFetcher =
+        new BlockFetcher(
+            context, ledger, peers, preverifier, this::appendBlocks, rejoin::onConflictingBlock);
     if (ledger.getHeight() > 0) {
       peers.recordCertificate(context.getStore().readBlock(ledger.getHeight() - 1));
     }
@@ -110,6 +116,7 @@ public final class ReplicaCore {
       case JoinRequest request -> rejoin.onRequest(peerIndex, request);
       case JoinReply reply -> rejoin.onReply(peerIndex, reply);
       case Probe probe -> prober.onProbe(peerIndex, probe);
+      case ForkProof proof -> forkDetector.onProof(peerIndex, proof);
     }
   }
 
@@ -118,6 +125,7 @@ public final class ReplicaCore {
     certifier.onPeerConnected(peerIndex);
     rejoin.onPeerConnected(peerIndex);
     forwardSender.onPeerConnected(peerIndex);
+    forkDetector.onPeerConnected(peerIndex);
   }
 
   /** An optional hint that saves waiting for the round timeout if the peer is the leader. */
@@ -145,6 +153,7 @@ public final class ReplicaCore {
   public long runStep() {
     consensus.findDecidedBlock().ifPresent(decided -> appendBlocks(List.of(decided)));
     rejoin.runStep();
+    forkDetector.runStep(rejoin.getParticipation().isCaughtUp());
     boolean isVoting = rejoin.getParticipation() == Participation.VOTING;
     certifier.runStep(isVoting);
     prober.runStep(rejoin.getParticipation(), leaderMonitor.findSuspectedLeader());
@@ -180,9 +189,9 @@ public final class ReplicaCore {
     return context.takeNextDeadline();
   }
 
-  /** See {@link Rejoin#findFork}. */
-  public Optional<ForkException> findFork() {
-    return rejoin.findFork();
+  /** See {@link ForkDetector#findFork}. */
+  public Optional<VerificationException> findFork() {
+    return forkDetector.findFork();
   }
 
   public BoardStatus getStatus() {

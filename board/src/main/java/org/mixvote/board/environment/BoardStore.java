@@ -1,6 +1,7 @@
 package org.mixvote.board.environment;
 
 import java.io.UncheckedIOException;
+import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.function.Consumer;
@@ -49,6 +50,9 @@ public interface BoardStore {
 
   /** Returns the Merkle root of the first {@code size} stored entries. */
   Hash readRoot(long size);
+
+  /** Proves that the first {@code newSize} stored entries extend the first {@code oldSize}. */
+  List<Hash> buildConsistencyProof(long oldSize, long newSize);
 
   /**
    * Durably reduces the store to its first {@code blockCount} blocks and the status STALE, and

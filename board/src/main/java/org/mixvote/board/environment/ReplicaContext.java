@@ -14,6 +14,7 @@ import org.mixvote.board.message.VoteStatement;
 import org.mixvote.board.state.BoardTimeouts;
 import org.mixvote.tlog.LogIdentity;
 import org.mixvote.tlog.ReplicaSignature;
+import org.mixvote.tlog.checkpoint.CertifiedCheckpoint;
 
 /** The settings, seams and timer that the components of one core share. */
 public final class ReplicaContext {
@@ -169,6 +170,11 @@ public final class ReplicaContext {
   public boolean isValidCertificate(VotePhase phase, CertifiedBlock certified) {
     VoteStatement statement = VoteStatement.ofBlock(phase, certified.round(), certified.block());
     return isValidQuorum(statement.toSignedBytes(getIdentity().logId()), certified.signatures());
+  }
+
+  public boolean isValidCheckpoint(CertifiedCheckpoint certified) {
+    return certified.checkpoint().logId().equals(getIdentity().logId())
+        && isValidQuorum(certified.checkpoint().toNoteText(), certified.signatures());
   }
 
   public boolean isValidQuorum(byte[] message, List<ReplicaSignature> signatures) {

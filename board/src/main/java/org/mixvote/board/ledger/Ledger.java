@@ -9,7 +9,6 @@ import org.mixvote.board.message.BlockResponse;
 import org.mixvote.board.message.CertifiedBlock;
 import org.mixvote.board.state.StateMachine;
 import org.mixvote.common.Hash;
-import org.mixvote.common.VerificationException;
 import org.mixvote.tlog.checkpoint.CertifiedCheckpoint;
 import org.mixvote.tlog.merkle.MerkleFrontier;
 import org.mixvote.tlog.merkle.MerkleHash;
@@ -50,26 +49,24 @@ public final class Ledger {
 
   /**
    * Stores at most {@link BlockResponse#MAXIMUM_BLOCK_COUNT} consecutive blocks with valid commit
-   * certificates, using one fsync. Then it applies each and passes it to {@code listener}.
-   *
-   * @throws VerificationException if a block extends another log, which takes more than f faults
+   * certificates, using one fsync. Then it applies each and passes it to {@code listener}. It
+   * ignores all blocks from the first that extends another log, which takes more than f faults.
    */
   public void appendBlocks(List<CertifiedBlock> blocks, Consumer<CertifiedBlock> listener) {
     MerkleFrontier extended = frontier.copy();
+    int storedCount = 0;
     for (CertifiedBlock decided : blocks) {
       Block block = decided.block();
       if (!block.getPreviousRoot().equals(extended.computeRoot())) {
-        throw new VerificationException(
-            "log.fork",
-            "the decided %s extends root %s, but this replica's root is %s"
-                .formatted(block, block.getPreviousRoot(), extended.computeRoot()));
+        break;
       }
       block.getEntries().forEach(entry -> extended.append(entry.getLeafHash()));
       context.getStore().appendBlock(decided);
+      storedCount++;
     }
     // The commit point: after a crash from here on, load() replays these blocks.
     context.syncStore();
-    for (CertifiedBlock decided : blocks) {
+    for (CertifiedBlock decided : blocks.subList(0, storedCount)) {
       stateMachine.apply(getSize(), decided.block().getEntries());
       advanceHead(decided.block());
       listener.accept(decided);
@@ -87,6 +84,10 @@ public final class Ledger {
 
   public Hash getRoot() {
     return root;
+  }
+
+  public boolean isExtendedBy(Block block) {
+    return block.getPreviousRoot().equals(root);
   }
 
   /** See {@link StateMachine#isFinal}. */
@@ -136,7 +137,7 @@ public final class Ledger {
   }
 
   private void replayBlock(Block block, boolean isVerified) {
-    if (!block.getPreviousRoot().equals(root)) {
+    if (!isExtendedBy(block)) {
       throw new DamagedStoreException("the stored " + block + " does not extend root " + root);
     }
     if (isVerified) {

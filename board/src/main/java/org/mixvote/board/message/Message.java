@@ -12,7 +12,8 @@ public sealed interface Message
         BlockResponse,
         JoinRequest,
         JoinReply,
-        Probe {
+        Probe,
+        ForkProof {
   /** Writes the fields, without the version and type that {@link MessageCodec} adds. */
   void encode(ByteWriter writer);
 }

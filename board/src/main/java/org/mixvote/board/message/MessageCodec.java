@@ -37,6 +37,7 @@ public final class MessageCodec {
       case JoinReply _ -> 9;
       case Preview _ -> 10;
       case Probe _ -> 11;
+      case ForkProof _ -> 12;
     };
   }
 
@@ -59,6 +60,7 @@ public final class MessageCodec {
       case 9 -> JoinReply.decode(reader);
       case 10 -> Preview.decode(reader);
       case 11 -> Probe.decode(reader);
+      case 12 -> ForkProof.decode(reader);
       default -> throw new MalformedDataException("unknown message type " + type);
     };
   }

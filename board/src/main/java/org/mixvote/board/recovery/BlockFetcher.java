@@ -2,11 +2,13 @@ package org.mixvote.board.recovery;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import org.mixvote.board.environment.PeerTable;
 import org.mixvote.board.environment.ReplicaContext;
 import org.mixvote.board.ledger.Ledger;
 import org.mixvote.board.mempool.Preverifier;
+import org.mixvote.board.message.Block;
 import org.mixvote.board.message.BlockRequest;
 import org.mixvote.board.message.BlockResponse;
 import org.mixvote.board.message.CertifiedBlock;
@@ -26,6 +28,7 @@ public final class BlockFetcher {
   private final PeerTable peers;
   private final Preverifier preverifier;
   private final Consumer<List<CertifiedBlock>> appender;
+  private final BiConsumer<Integer, Block> conflictListener;
   private final long[] penaltyEndMillis;
   private boolean isPreverifying;
   private int requestedPeerIndex;
@@ -35,18 +38,23 @@ public final class BlockFetcher {
   private long laggingHeight = -1;
   private long lagStartMillis;
 
-  /** Creates a fetcher that passes consecutive blocks that follow the log to {@code appender}. */
+  /**
+   * Creates a fetcher that passes consecutive blocks that follow the log to {@code appender}, and a
+   * decided block of another log, with its sender, to {@code conflictListener}.
+   */
   public BlockFetcher(
       ReplicaContext context,
       Ledger ledger,
       PeerTable peers,
       Preverifier preverifier,
-      Consumer<List<CertifiedBlock>> appender) {
+      Consumer<List<CertifiedBlock>> appender,
+      BiConsumer<Integer, Block> conflictListener) {
     this.context = context;
     this.ledger = ledger;
     this.peers = peers;
     this.preverifier = preverifier;
     this.appender = appender;
+    this.conflictListener = conflictListener;
     this.penaltyEndMillis = new long[context.getReplicaCount()];
   }
 
@@ -90,6 +98,10 @@ public final class BlockFetcher {
         int signatureCount = decided.signatures().size();
         if (!context.tryChargeSignatures(peerIndex, signatureCount)
             || !context.isValidCertificate(VotePhase.COMMIT, decided)) {
+          break;
+        }
+        if (blocks.isEmpty() && !ledger.isExtendedBy(decided.block())) {
+          conflictListener.accept(peerIndex, decided.block());
           break;
         }
         blocks.add(decided);

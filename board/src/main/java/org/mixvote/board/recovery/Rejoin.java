@@ -1,11 +1,8 @@
 package org.mixvote.board.recovery;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
 import java.util.BitSet;
 import java.util.Comparator;
 import java.util.List;
-import java.util.Optional;
 import java.util.PriorityQueue;
 import java.util.Queue;
 import java.util.stream.IntStream;
@@ -22,9 +19,7 @@ import org.mixvote.board.message.Vote;
 import org.mixvote.board.state.Entry;
 import org.mixvote.board.state.Participation;
 import org.mixvote.common.Hash;
-import org.mixvote.common.VerificationException;
 import org.mixvote.tlog.checkpoint.CertifiedCheckpoint;
-import org.mixvote.tlog.checkpoint.ForkException;
 
 /**
  * Decides when a replica may answer clients and vote after a start.
@@ -42,6 +37,7 @@ public final class Rejoin {
   private final Ledger ledger;
   private final PeerTable peers;
   private final CheckpointCertifier certifier;
+  private final ForkDetector forkDetector;
   private final JoinRequest request;
   private final BitSet repliedPeers = new BitSet();
 
@@ -51,7 +47,6 @@ public final class Rejoin {
 
   private DiskStatus diskStatus;
   private Entry nonceEntry;
-  private Optional<ForkException> fork = Optional.empty();
   private long targetSize;
   private boolean hasCaughtUp;
   private long nextRequestMillis;
@@ -64,11 +59,13 @@ public final class Rejoin {
       Ledger ledger,
       PeerTable peers,
       CheckpointCertifier certifier,
+      ForkDetector forkDetector,
       Hash nonce) {
     this.context = context;
     this.ledger = ledger;
     this.peers = peers;
     this.certifier = certifier;
+    this.forkDetector = forkDetector;
     this.request = new JoinRequest(nonce);
     this.diskStatus = context.getStore().readDiskStatus();
     this.nonceEntry = createNonceEntry(context, nonce);
@@ -102,7 +99,7 @@ public final class Rejoin {
 
   public void onReply(int peerIndex, JoinReply reply) {
     if (reply.nonce().equals(CHECKPOINT_REQUEST.nonce())) {
-      reply.checkpoint().ifPresent(checkpoint -> adoptCheckpoint(peerIndex, checkpoint));
+      reply.checkpoint().ifPresent(checkpoint -> onCheckpoint(peerIndex, checkpoint));
       return;
     }
     if (!reply.nonce().equals(request.nonce())
@@ -121,9 +118,13 @@ public final class Rejoin {
     }
   }
 
-  /** Returns the conflict with the checkpoint of a peer that replied after the catch-up. */
-  public Optional<ForkException> findFork() {
-    return fork;
+  /** Exchanges checkpoints with a peer whose decided {@code block} extends another log. */
+  public void onConflictingBlock(int peerIndex, Block block) {
+    forkDetector.recordConflict(
+        "the decided %s extends root %s, but this replica's root is %s"
+            .formatted(block, block.getPreviousRoot(), ledger.getRoot()));
+    context.getHost().sendMessage(peerIndex, CHECKPOINT_REQUEST);
+    onRequest(peerIndex, CHECKPOINT_REQUEST);
   }
 
   public boolean isDiskIntact() {
@@ -144,7 +145,8 @@ public final class Rejoin {
 
   public void runStep() {
     compareCheckpoints();
-    hasCaughtUp |= hasEnoughReplies() && ledger.getSize() >= targetSize;
+    hasCaughtUp |=
+        hasEnoughReplies() && ledger.getSize() >= targetSize && !forkDetector.hasConflict();
     long intervalMillis = context.getTimeouts().roundTimeoutMillis();
     if (!hasEnoughReplies() && context.pollDeadline(nextRequestMillis)) {
       nextRequestMillis = context.getNowMillis() + intervalMillis;
@@ -161,17 +163,11 @@ public final class Rejoin {
     }
   }
 
-  /** A conflict stops a replica that is still catching up. Any other one keeps serving its log. */
   private void compareCheckpoints() {
     long comparableSize = hasCaughtUp ? certifier.getCertifiedSize() : ledger.getSize();
     while (!uncomparedCheckpoints.isEmpty()
         && uncomparedCheckpoints.element().getSize() <= comparableSize) {
-      CertifiedCheckpoint checkpoint = uncomparedCheckpoints.remove();
-      if (!hasCaughtUp) {
-        verifyRoot(checkpoint);
-      } else if (!context.getStore().readRoot(checkpoint.getSize()).equals(checkpoint.getRoot())) {
-        fork = certifier.getCertifiedCheckpoint().map(own -> new ForkException(checkpoint, own));
-      }
+      forkDetector.compareCheckpoint(uncomparedCheckpoints.remove());
     }
   }
 
@@ -182,30 +178,17 @@ public final class Rejoin {
         && !certifier.hasRecentCheckpoint();
   }
 
-  private void adoptCheckpoint(int peerIndex, CertifiedCheckpoint checkpoint) {
-    if (lacksFinalCheckpoint()
-        && checkpoint.getSize() > certifier.getCertifiedSize()
-        && checkpoint.getSize() <= ledger.getSize()
-        && context.tryChargeSignatures(peerIndex, context.getReplicaCount())
-        && isValidCheckpoint(checkpoint)) {
-      verifyRoot(checkpoint);
-      certifier.saveCheckpoint(checkpoint);
-    }
-  }
-
   /**
-   * A conflict takes more than f faults. It stops this replica, and the message is the evidence.
+   * Compares {@code checkpoint} with the log, and adopts it if it certifies more of a final log.
    */
-  private void verifyRoot(CertifiedCheckpoint checkpoint) {
-    Hash ownRoot = context.getStore().readRoot(checkpoint.getSize());
-    if (!ownRoot.equals(checkpoint.getRoot())) {
-      throw new VerificationException(
-          "log.fork",
-          "this replica's root at size %s is %s, but a peer holds the certified checkpoint%n%s"
-              .formatted(
-                  checkpoint.getSize(),
-                  ownRoot,
-                  new String(checkpoint.toNote(context.getIdentity()), UTF_8)));
+  private void onCheckpoint(int peerIndex, CertifiedCheckpoint checkpoint) {
+    long comparableSize = lacksFinalCheckpoint() ? ledger.getSize() : certifier.getCertifiedSize();
+    if (checkpoint.getSize() <= comparableSize
+        && context.tryChargeSignatures(peerIndex, context.getReplicaCount())
+        && context.isValidCheckpoint(checkpoint)
+        && forkDetector.compareCheckpoint(checkpoint)
+        && checkpoint.getSize() > certifier.getCertifiedSize()) {
+      certifier.saveCheckpoint(checkpoint);
     }
   }
 
@@ -224,18 +207,13 @@ public final class Rejoin {
   }
 
   private boolean isAuthentic(JoinReply reply) {
-    return reply.checkpoint().map(this::isValidCheckpoint).orElse(true)
+    return reply.checkpoint().map(context::isValidCheckpoint).orElse(true)
         && reply
             .newestVote()
             .map(
                 vote ->
                     vote.getSignerIndex() == context.getReplicaIndex() && context.isValidVote(vote))
             .orElse(true);
-  }
-
-  private boolean isValidCheckpoint(CertifiedCheckpoint certified) {
-    return certified.checkpoint().logId().equals(context.getIdentity().logId())
-        && context.isValidQuorum(certified.checkpoint().toNoteText(), certified.signatures());
   }
 
   /** An earlier vote proves nothing: the disk keeps only those of the newest round. */

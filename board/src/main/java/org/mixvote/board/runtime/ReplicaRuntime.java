@@ -20,7 +20,7 @@ import org.mixvote.board.state.StateMachine;
 import org.mixvote.board.state.SubmissionResult;
 import org.mixvote.board.storage.RocksBoardStore;
 import org.mixvote.common.Hash;
-import org.mixvote.tlog.checkpoint.ForkException;
+import org.mixvote.common.VerificationException;
 import org.mixvote.tlog.key.SigningKey;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -37,7 +37,7 @@ public final class ReplicaRuntime {
   private final ResultPublisher publisher = new ResultPublisher();
   private final CompletableFuture<Optional<Throwable>> stopCause = new CompletableFuture<>();
   private final CompletableFuture<Void> termination = new CompletableFuture<>();
-  private final CompletableFuture<ForkException> fork = new CompletableFuture<>();
+  private final CompletableFuture<VerificationException> fork = new CompletableFuture<>();
   private final Thread thread =
       Thread.ofPlatform().name("board-consensus").daemon().unstarted(this::runLoop);
   private final ReplicaSettings settings;
@@ -125,7 +125,7 @@ public final class ReplicaRuntime {
     return isRunning ? last.status() : last.status().withoutReadiness();
   }
 
-  public CompletableFuture<ForkException> awaitFork() {
+  public CompletableFuture<VerificationException> awaitFork() {
     return fork.copy();
   }
 

@@ -4,6 +4,7 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.function.Consumer;
@@ -141,6 +142,11 @@ public final class RocksBoardStore implements BoardStore, AutoCloseable {
   @Override
   public Hash readRoot(long size) {
     return MerkleProofs.computeRoot(getLog(), size);
+  }
+
+  @Override
+  public List<Hash> buildConsistencyProof(long oldSize, long newSize) {
+    return MerkleProofs.buildConsistencyProof(getLog(), oldSize, newSize);
   }
 
   @Override

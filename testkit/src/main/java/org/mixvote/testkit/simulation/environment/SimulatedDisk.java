@@ -18,6 +18,7 @@ import org.mixvote.common.Hash;
 import org.mixvote.testkit.simulation.plan.Fault;
 import org.mixvote.tlog.checkpoint.CertifiedCheckpoint;
 import org.mixvote.tlog.merkle.MerkleFrontier;
+import org.mixvote.tlog.merkle.MerkleProofs;
 
 /** An in-memory {@link BoardStore} that can lose unsynced writes, roll back and be damaged. */
 public final class SimulatedDisk implements BoardStore {
@@ -148,12 +149,13 @@ public final class SimulatedDisk implements BoardStore {
 
   @Override
   public Hash readRoot(long size) {
-    MerkleFrontier frontier = new MerkleFrontier();
-    blocks.stream()
-        .flatMap(decided -> decided.block().getEntries().stream())
-        .limit(size)
-        .forEach(entry -> frontier.append(entry.getLeafHash()));
-    return frontier.computeRoot();
+    return computeRoot(0, size);
+  }
+
+  @Override
+  public List<Hash> buildConsistencyProof(long oldSize, long newSize) {
+    return MerkleProofs.buildConsistencyProof(
+        (level, index) -> computeRoot(index << level, 1L << level), oldSize, newSize);
   }
 
   @Override
@@ -171,6 +173,16 @@ public final class SimulatedDisk implements BoardStore {
     }
     syncedVersionIndex = versions.size() - 1;
     syncListener.run();
+  }
+
+  private Hash computeRoot(long firstIndex, long entryCount) {
+    MerkleFrontier frontier = new MerkleFrontier();
+    blocks.stream()
+        .flatMap(decided -> decided.block().getEntries().stream())
+        .skip(firstIndex)
+        .limit(entryCount)
+        .forEach(entry -> frontier.append(entry.getLeafHash()));
+    return frontier.computeRoot();
   }
 
   private void restoreVersion(int versionIndex) {
