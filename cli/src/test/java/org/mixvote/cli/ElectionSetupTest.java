@@ -276,6 +276,7 @@ class ElectionSetupTest {
           roll_size = 12   | roll_size = 9    | there could never be a result
           '# minimum_ballot_count = 10' | minimum_ballot_count = 2 | reveal individual choices
           Nein             | Ja               | two choices that read "Ja" in language de
+          Nein             | J\u00ada         | two choices that read "Ja" in language de
       """)
   void namesTheCauseOfABadElectionFile(String original, String replacement, String expected)
       throws IOException {

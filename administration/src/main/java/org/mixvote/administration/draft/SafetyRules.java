@@ -11,6 +11,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 import org.mixvote.administration.input.CsvTable;
 import org.mixvote.common.MalformedDataException;
@@ -31,9 +32,15 @@ public final class SafetyRules {
 
   private SafetyRules() {}
 
-  /** Refuses an unsafe draft with every reason, unless it is a rehearsal. */
+  /**
+   * Refuses an unsafe draft with every reason, unless it is a rehearsal. The choices of a stored
+   * draft may differ in invisible characters alone.
+   */
   public static void requireSafe(ElectionDraft draft) {
-    List<String> violations = listViolations(draft);
+    requireNoViolation(draft, listViolations(draft, UnaryOperator.identity()));
+  }
+
+  private static void requireNoViolation(ElectionDraft draft, List<String> violations) {
     if (!violations.isEmpty() && !draft.rules().rehearsal()) {
       throw new MalformedDataException(
           "unsafe for a binding election: %s. Only a rehearsal may use such settings"
@@ -43,7 +50,7 @@ public final class SafetyRules {
 
   /** Also refuses a draft whose polls would already have closed at {@code now}. */
   public static void requireFeasible(ElectionDraft draft, Instant now) {
-    requireSafe(draft);
+    requireNoViolation(draft, listViolations(draft));
     if (draft.rules().closingTime().toInstant().isBefore(now)) {
       throw new MalformedDataException(
           "closing_time %s has passed".formatted(draft.rules().closingTime()));
@@ -52,6 +59,12 @@ public final class SafetyRules {
 
   /** Returns the reasons why {@code draft} is unsafe for a binding election. */
   public static List<String> listViolations(ElectionDraft draft) {
+    return listViolations(
+        draft, text -> text.replaceAll("\\p{Cf}", "").replaceAll("(?U)\\s+", " "));
+  }
+
+  private static List<String> listViolations(
+      ElectionDraft draft, UnaryOperator<String> choiceNormalizer) {
     List<String> violations = listParticipantViolations(draft.participants());
     int minimumBallotCount = draft.rules().minimumBallotCount();
     if (minimumBallotCount < ManifestBuilder.DEFAULT_MINIMUM_BALLOT_COUNT) {
@@ -66,7 +79,10 @@ public final class SafetyRules {
     }
     for (Question question : draft.questions()) {
       for (String tag : listLanguageTags(draft)) {
-        findRepeatedText(question.choices().stream().map(choice -> choice.text().getText(tag)))
+        findRepeatedText(
+                question.choices().stream()
+                    .map(choice -> choice.text().getText(tag))
+                    .map(choiceNormalizer))
             .ifPresent(
                 text ->
                     violations.add(

@@ -91,7 +91,7 @@ public final class RegistrarDirectory {
                     summary.acceptedCount(),
                     draft.election().rollSize(),
                     issued.isPresent()
-                        ? "; the list lacks voters of the roll parts, or has other names for them"
+                        ? "; the list lacks voters of the roll parts, or has other names or conflicting rows for them"
                         : REBUILD_ADVICE));
       }
       draft.write(directory.resolve(DRAFT_FILE_NAME));

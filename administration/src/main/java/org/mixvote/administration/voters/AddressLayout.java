@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Consumer;
+import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -19,7 +20,8 @@ final class AddressLayout {
   private static final Set<String> CODE_BELOW_CITY = Set.of("BR", "GB", "IE", "ZA");
   private static final Set<String> FIVE_DIGIT_CODES =
       Set.of("DE", "ES", "FI", "FR", "IT", "MX", "US");
-  private static final Pattern SHORTENED_CODE = Pattern.compile("\\d{4}( ?\\d{4})?");
+  private static final Set<String> FOUR_DIGIT_CODES = Set.of("AU", "DK", "NO", "NZ", "ZA");
+  private static final Pattern SHORTENED_CODE = Pattern.compile("(\\d{2,4})((?<=\\d{3}) ?\\d{4})?");
   private static final Pattern EXTENDED_ZIP_CODE = Pattern.compile("^(\\d{5}) ?(\\d{4})$");
   private static final Pattern CONVERTED_DATE =
       Pattern.compile(
@@ -81,14 +83,13 @@ final class AddressLayout {
       }
       boolean hasHouseNumber = canBeHouseNumber(streetLine.get(), fullNumber);
       if (!hasHouseNumber || !conventions.repeatsHouseNumbers()) {
-        warningListener.accept(
-            "house_number \"%s\" also occurs in \"%s\", and is printed %s"
-                .formatted(
-                    fullNumber.strip(), streetLine.get(), hasHouseNumber ? "once" : "twice"));
+        warningListener.accept(describeRepetition(fullNumber, streetLine.get(), hasHouseNumber));
       }
       if (hasHouseNumber) {
         return;
       }
+    } else if (!number.isEmpty() && containsWords(street, fullNumber)) {
+      warningListener.accept(describeRepetition(fullNumber, street, /* isPrintedOnce= */ false));
     }
     // Lines that repeat the street column repeat its number too. Otherwise the line is a unit.
     if (!parts.getStreet().isEmpty() && lines.stream().anyMatch(street::equalsIgnoreCase)) {
@@ -99,6 +100,11 @@ final class AddressLayout {
         NUMBER_BEFORE_STREET.contains(countryCode)
             ? fullNumber + " " + street
             : street + " " + fullNumber);
+  }
+
+  private static String describeRepetition(String number, String line, boolean isPrintedOnce) {
+    return "house_number \"%s\" also occurs in \"%s\", and is printed %s"
+        .formatted(number.strip(), line, isPrintedOnce ? "once" : "twice");
   }
 
   /** False for the number of a unit, and of a road where house numbers come first. */
@@ -137,8 +143,11 @@ final class AddressLayout {
 
   private String formatPostalCode(String givenCode, Consumer<String> warningListener) {
     String code = givenCode;
-    if (FIVE_DIGIT_CODES.contains(countryCode) && SHORTENED_CODE.matcher(code).matches()) {
-      code = "0" + code;
+    int digitCount =
+        FIVE_DIGIT_CODES.contains(countryCode) ? 5 : FOUR_DIGIT_CODES.contains(countryCode) ? 4 : 0;
+    Matcher shortenedCode = SHORTENED_CODE.matcher(code);
+    if (shortenedCode.matches() && shortenedCode.end(1) < digitCount) {
+      code = "0".repeat(digitCount - shortenedCode.end(1)) + code;
       warningListener.accept(
           "postal_code \"%s\" is too short for %s, and is printed with a leading zero"
               .formatted(givenCode, countryCode));
@@ -160,7 +169,7 @@ final class AddressLayout {
         .anyMatch(line -> containsWords(line, code) && containsWords(line, city));
   }
 
-  private static boolean containsWords(String line, String part) {
+  static boolean containsWords(String line, String part) {
     return part.isBlank()
         || part.equals(line)
         || (" " + Spelling.foldWords(line) + " ").contains(" " + Spelling.foldWords(part) + " ");

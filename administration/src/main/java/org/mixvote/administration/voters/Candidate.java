@@ -17,7 +17,10 @@ final class Candidate {
      * Likewise, with cells in the wrong columns. It may be a row that the filters would exclude.
      */
     MALFORMED,
-    /** Excluded by a filter. The voter's only address line holds the filtered cells. */
+    /**
+     * Excluded by a filter. Except in a rebuild, the voter's only address line holds the filtered
+     * cells.
+     */
     EXCLUDED
   }
 

@@ -2,6 +2,7 @@ package org.mixvote.administration.voters;
 
 import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -9,7 +10,6 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.stream.IntStream;
 import org.apache.commons.io.function.IOConsumer;
-import org.jspecify.annotations.Nullable;
 import org.mixvote.administration.input.CsvReader;
 import org.mixvote.common.MalformedDataException;
 
@@ -25,8 +25,9 @@ final class IssuedRoll {
   private final long[] sortedTags;
   private final AssignmentKey key;
   private final VoterColumns columns;
-  private @Nullable Candidate lastAccepted;
+  private final List<Candidate> group = new ArrayList<>();
   private int acceptedCount;
+  private long overriddenExclusionCount;
 
   IssuedRoll(Assignment assignment, AssignmentKey key, VoterColumns columns) {
     sortedTags = assignment.sortTags();
@@ -53,25 +54,65 @@ final class IssuedRoll {
     return Optional.empty();
   }
 
-  /** Accepts each voter's first valid row, or else its first row, and returns their number. */
+  /**
+   * Accepts each voter's first row of the best kind, unless another row of that kind disagrees with
+   * it. Returns the number of accepted rows.
+   */
   int filterCandidates(
       ExternalSorter candidates, ImportReport report, IOConsumer<Candidate> consumer)
       throws IOException {
     candidates.drainRecords(
         record -> {
           Candidate candidate = new Candidate(record);
-          if (lastAccepted != null && lastAccepted.getIdHash().equals(candidate.getIdHash())) {
-            report.rejectRow(
-                candidate.getLineNumber(),
-                "id \"%s\" is a duplicate of line %s, which is accepted"
-                    .formatted(candidate.decodeVoter().id(), lastAccepted.getLineNumber()));
-          } else {
-            lastAccepted = candidate;
-            acceptedCount++;
-            consumer.accept(candidate);
+          if (!group.isEmpty() && !group.getFirst().getIdHash().equals(candidate.getIdHash())) {
+            resolveGroup(report, consumer);
           }
+          group.add(candidate);
         });
+    if (!group.isEmpty()) {
+      resolveGroup(report, consumer);
+    }
     return acceptedCount;
+  }
+
+  /** Returns the number of rows that a filter excludes, but that were accepted or rejected. */
+  long getOverriddenExclusionCount() {
+    return overriddenExclusionCount;
+  }
+
+  private void resolveGroup(ImportReport report, IOConsumer<Candidate> consumer)
+      throws IOException {
+    Candidate first = group.getFirst();
+    boolean isExcluded = first.getKind() == Candidate.Kind.EXCLUDED;
+    if (isExcluded) {
+      overriddenExclusionCount += group.size();
+      report.addWarning(
+          first.getLineNumber(),
+          "the row is excluded, but the voter is on the issued roll, so proofread the envelope");
+    } else {
+      group.removeIf(row -> row.getKind() == Candidate.Kind.EXCLUDED);
+    }
+    Optional<Candidate> conflict =
+        group.stream()
+            .filter(
+                row ->
+                    row.getKind() == first.getKind()
+                        && !row.getPersonHash().equals(first.getPersonHash()))
+            .findFirst();
+    if (conflict.isEmpty()) {
+      acceptedCount++;
+      consumer.accept(group.removeFirst());
+    }
+    for (Candidate row : group) {
+      String cause =
+          conflict.isPresent()
+              ? "has different names or addresses on lines %s and %s; keep only the current row"
+                  .formatted(first.getLineNumber(), conflict.get().getLineNumber())
+              : "is a duplicate of line %s, which is accepted".formatted(first.getLineNumber());
+      report.rejectRow(
+          row.getLineNumber(), "id \"%s\" %s".formatted(row.decodeVoter().id(), cause));
+    }
+    group.clear();
   }
 
   /** Returns the row's id as each release reads it. An issued roll may have 1234 and 1'234.00. */

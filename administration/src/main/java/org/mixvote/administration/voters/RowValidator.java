@@ -23,7 +23,9 @@ final class RowValidator {
   private static final int MINIMUM_RANGE_SIZE = 256;
   private static final int MAXIMUM_ROW_COUNT = Roll.MAXIMUM_SIZE;
 
-  private record SelectedRow(CsvReader.Row row, Optional<String> structureError) {}
+  /** An excluded row is validated only if its voter is on the issued roll. */
+  private record SelectedRow(
+      CsvReader.Row row, Optional<String> structureError, boolean isExcluded) {}
 
   private final VoterColumns columns;
   private final RowSelector selector;
@@ -161,13 +163,14 @@ final class RowValidator {
     if (finding.isPresent() && structureError.isEmpty()) {
       report.addWarning(row.firstLineNumber(), "the row " + finding.get().cause());
     }
-    if (structureError.isEmpty() && !selector.selectRow(row)) {
+    boolean isExcluded = structureError.isEmpty() && !selector.selectRow(row);
+    if (isExcluded && issuedRoll.flatMap(roll -> roll.findVoter(row)).isEmpty()) {
       if (issuedRoll.isEmpty()) {
         addExcludedRow(row);
       }
       return;
     }
-    int batchSize = pipeline.addElement(new SelectedRow(row, structureError));
+    int batchSize = pipeline.addElement(new SelectedRow(row, structureError, isExcluded));
     batchCharacterCount += countCharacters(row);
     if (batchSize == BATCH_SIZE || batchCharacterCount > MAXIMUM_BATCH_CHARACTER_COUNT) {
       pipeline.submitBatch();
@@ -183,11 +186,13 @@ final class RowValidator {
       // No accepted row can have this id.
       return;
     }
+    List<String> cells = selector.readFilteredCells(row);
+    List<String> deathNotes = cells.stream().filter(DeathNotes::isContainedIn).toList();
     Voter voter =
         new Voter(
             id,
             VoterCells.joinUnchecked(columns.readNameCells(row)),
-            List.of(VoterCells.joinUnchecked(selector.readFilteredCells(row))),
+            List.of(VoterCells.joinUnchecked(deathNotes.isEmpty() ? cells : deathNotes)),
             "");
     candidates.addRecord(
         Candidate.encode(Candidate.Kind.EXCLUDED, voter, row.firstLineNumber(), key));
@@ -247,7 +252,7 @@ final class RowValidator {
       if (issuedRoll.isPresent() && issuedVoter.isEmpty()) {
         throw new MalformedDataException("the roll parts have no voter with this id and name");
       }
-      return prepareCandidate(Candidate.Kind.VALID, parsed, issuedVoter, lineNumber);
+      return prepareCandidate(Candidate.Kind.VALID, parsed, issuedVoter, selected);
     } catch (MalformedDataException rejection) {
       String cause =
           rejection.getMessage()
@@ -267,7 +272,7 @@ final class RowValidator {
               : Candidate.Kind.UNCHECKED,
           unchecked,
           issuedVoter,
-          lineNumber);
+          selected);
     }
   }
 
@@ -287,14 +292,21 @@ final class RowValidator {
       Candidate.Kind kind,
       VoterParser.ParsedRow parsed,
       Optional<Voter> issuedVoter,
-      long lineNumber) {
+      SelectedRow selected) {
+    long lineNumber = selected.row().firstLineNumber();
+    List<String> warnings = selected.isExcluded() ? List.of() : parsed.warnings();
     byte[] candidate =
         issuedVoter.isPresent()
-            ? Candidate.encodeIssued(kind, parsed.voter(), issuedVoter.get(), lineNumber, key)
+            ? Candidate.encodeIssued(
+                selected.isExcluded() ? Candidate.Kind.EXCLUDED : kind,
+                parsed.voter(),
+                issuedVoter.get(),
+                lineNumber,
+                key)
             : Candidate.encode(kind, parsed.voter(), lineNumber, key);
     return () -> {
       candidates.addRecord(candidate);
-      for (String warning : parsed.warnings()) {
+      for (String warning : warnings) {
         report.addWarning(lineNumber, warning);
       }
     };

@@ -60,7 +60,10 @@ final class VoterCells {
   static String parseUngroupedLabel(FieldName field, String cell) {
     String label = Normalizer.normalize(cell, Normalizer.Form.NFKC);
     if (label.chars().allMatch(Character::isDigit)) {
-      return label;
+      // A superscript after a house number is a floor: 12² is not 122.
+      return field.field() == VoterField.ID || cell.chars().allMatch(Character::isDigit)
+          ? label
+          : cell;
     }
     if (SCIENTIFIC_NUMBER.matcher(label).matches()) {
       throw createError(

@@ -119,7 +119,8 @@ public record VoterList(Path file, ListOptions options) {
           validator.getRowCount(),
           acceptedCount,
           report.getRejectedCount(),
-          selector.getExcludedCount(),
+          selector.getExcludedCount()
+              - roll.map(IssuedRoll::getOverriddenExclusionCount).orElse(0L),
           validator.getEmptyCount(),
           report.getWarningCount(),
           selector.countExcludedValues(),

@@ -114,15 +114,17 @@ final class VoterParser {
     boolean hasSeparateParts =
         columns.hasField(FieldName.of(VoterField.LAST_NAME))
             && columns.hasField(FieldName.of(VoterField.FIRST_NAME));
-    boolean startsWithFirstName = name.startsWith(firstName + " ");
+    String onlyPart = hasSeparateParts || name.isEmpty() ? "" : firstName + lastName;
+    boolean repeatsPart =
+        !onlyPart.isEmpty()
+            && name.length() > onlyPart.length()
+            && name.contains(" ")
+            && AddressLayout.containsWords(name, onlyPart);
     boolean isComplete =
         columns.getIndexes(FieldName.of(VoterField.NAME)).size() > 1
-            || (hasSeparateParts
-                ? !name.isEmpty()
-                : startsWithFirstName && conventions.hasFullNames());
-    if (startsWithFirstName && !isComplete) {
-      warnings.add(
-          "name \"%s\" starts with first_name \"%s\"; both are printed".formatted(name, firstName));
+            || (hasSeparateParts ? !name.isEmpty() : repeatsPart && conventions.hasFullNames());
+    if (!isComplete && (repeatsPart || (conventions.hasFullNames() && !onlyPart.isEmpty()))) {
+      warnings.add("name \"%s\" may include \"%s\"; both are printed".formatted(name, onlyPart));
     }
     if (hasSeparateParts
         && !name.isEmpty()

@@ -1,5 +1,6 @@
 package org.mixvote.administration.registrar;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -7,6 +8,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -126,12 +128,49 @@ class RebuildTest {
     assertThat(directory.resolve("rebuilt")).doesNotExist();
   }
 
+  @Test
+  void refusesTwoAddressesForOneVoter() {
+    assertThatThrownBy(() -> rebuildDirectory(LIST + "110,Voter 110,New Road 9,,Active,\n"))
+        .hasMessageContaining("conflicting rows");
+    assertThat(directory.resolve("report"))
+        .content(UTF_8)
+        .contains("different names or addresses on lines 16 and 18");
+  }
+
+  @Test
+  void usesAnExcludedRowOnlyIfItsVoterHasNoOther() throws IOException {
+    ImportSummary summary =
+        rebuildDirectory(
+            LIST.replace("110,Voter", "110,Voter 110,Old Road 1,,Moved,\n110,Voter"),
+            new ListOptions(
+                Map.of(),
+                Map.of("status", List.of("Active")),
+                List.of(),
+                UTF_8,
+                true,
+                Optional.empty()));
+
+    assertThat(summary.excludedCount()).isEqualTo(1);
+    assertThat(summary.firstFindings())
+        .anyMatch(finding -> finding.startsWith("line 4: warning: the row is excluded"));
+    assertThat(
+            RegistrarDirectory.openVoters(directory.resolve("rebuilt"))
+                .readVoter(setup.findRollIndex("110"))
+                .voter()
+                .addressLines())
+        .containsExactly("Way 10");
+  }
+
   private ImportSummary rebuildDirectory(String text) throws IOException {
+    return rebuildDirectory(text, ListOptions.DEFAULT);
+  }
+
+  private ImportSummary rebuildDirectory(String text, ListOptions options) throws IOException {
     return RegistrarDirectory.importVoters(
         directory.resolve("rebuilt"),
         original.getDraft(),
         original.getKey(),
-        new VoterList(Files.writeString(directory.resolve("list"), text), ListOptions.DEFAULT),
+        new VoterList(Files.writeString(directory.resolve("list"), text), options),
         Optional.of(
             RollSigning.readIssuedAssignment(
                 original.getDraft(),

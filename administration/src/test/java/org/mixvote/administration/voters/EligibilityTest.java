@@ -4,6 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -13,6 +15,17 @@ import org.junit.jupiter.params.provider.ValueSource;
 /** No ineligible or repeated person gets a credential without a finding. */
 class EligibilityTest {
   @TempDir Path directory;
+
+  @Test
+  void findsADeathAmongSeveralFilteredCells() throws IOException {
+    ImportedList list =
+        ImportedList.importText(
+            directory,
+            "id,name,address,Status,County\n1,Ann,Way 1,Active,Kent\n1,Ann,Way 1,Dead,Kent\n2,Bob,Way 2,Active,Kent",
+            Map.of("Status", List.of("Active"), "County", List.of("Kent")));
+
+    assertThat(list.ids()).containsExactly("2");
+  }
 
   @Test
   void comparesSelectedRowsWithExcludedOnes() throws IOException {

@@ -58,6 +58,11 @@ class EnvelopeTest {
       Address;City;State;Zip                           | 19341 Exton Road;Exton;PA;19341      | 19341 Exton Road/Exton PA 19341 |
       Address;Address 2;PLZ;Ort                        | Weg 1;#3011;3011;Bern                | Weg 1/#3011/3011 Bern |
       Address;Address 2                                | 1 Elm St;#REAR                       | 1 Elm St/#REAR |
+      Street;House number;City                         | Gracht;12²;Delft                     | Gracht 12²/Delft |
+      Street;House number;City                         | Weg 1;1;Sion                         | Weg 1 1/Sion | printed twice
+      Address;Zip;City;Country                         | Via Cavour 5;184;Roma;IT             | Via Cavour 5/00184 Roma/IT | too short
+      Address;Zip;City;Country                         | 3 Elm St;800;Darwin;AU               | 3 Elm St/Darwin 0800/AU | too short
+      Address;Zip;City;Country                         | 9 Elm St;9011234;San Juan;US         | 9 Elm St/San Juan 00901-1234/US | too short
       """)
   void printsTheAddress(String header, String cells, String expectedAddress, String expectedWarning)
       throws IOException {
@@ -73,6 +78,24 @@ class EnvelopeTest {
           .asString()
           .contains("warning", expectedWarning);
     }
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "Full name;First name, Dr. Ann Lee;Ann, Dr. Ann Lee, 0",
+    "Full name;Surname, Ann Lee;Lee, Ann Lee, 0",
+    "Full name;First name, Bob Ray;Robert, Robert Bob Ray, 1",
+    "Name;Surname, Ann Lee;Lee, Ann Lee Lee, 1",
+    "Name;Surname, Lee;Lee, Lee Lee, 0"
+  })
+  void repeatsAPartOfANameOnlyWithAWarning(
+      String header, String cells, String expectedName, int expectedWarningCount)
+      throws IOException {
+    ImportedList list =
+        ImportedList.importText(directory, "id;%s;address\n1;%s;Way 1".formatted(header, cells));
+
+    assertThat(list.envelopes()).containsExactly(expectedName + "/Way 1");
+    assertThat(list.getFindings()).hasSize(expectedWarningCount);
   }
 
   @Test

@@ -14,9 +14,15 @@ import java.util.Optional;
 record ImportedList(ImportSummary summary, List<String> ids, List<String> envelopes) {
   /** Selects the rows whose Status is Active, if the list has that column. */
   static ImportedList importText(Path parentDirectory, String text) throws IOException {
+    return importText(
+        parentDirectory,
+        text,
+        text.contains("Status") ? Map.of("Status", List.of("Active")) : Map.of());
+  }
+
+  static ImportedList importText(
+      Path parentDirectory, String text, Map<String, List<String>> filters) throws IOException {
     Path directory = Files.createTempDirectory(parentDirectory, "import");
-    Map<String, List<String>> filters =
-        text.contains("Status") ? Map.of("Status", List.of("Active")) : Map.of();
     ImportSummary summary =
         new VoterList(
                 Files.writeString(directory.resolve("list"), text),

@@ -1,0 +1,9 @@
+# A rebuilt directory sent a code to a former address
+
+- **Found by** a tester (model), with `registrar import --roll-part` and `registrar letters`.
+- **Showed as** a letter to the first of two addresses of one id, with exit status 0. And once a voter's status had changed, the rebuild failed with the original
+  `--where`; without it, another voter's `Moved` row displaced her `Active` row.
+- **Cause.** A rebuild took each voter's first row without comparing the others, and dropped excluded rows although the roll had their voters.
+- **Fix.** An issued voter's excluded row is the last choice, with a warning. Rows of the same kind that disagree are all rejected, so the import fails and the report names them.
+- **Cost.** A list with such rows must be corrected before a rebuild.
+- **Tests.** `RebuildTest#refusesTwoAddressesForOneVoter` and `#usesAnExcludedRowOnlyIfItsVoterHasNoOther`.
