@@ -10,3 +10,9 @@ down behind its proxy, the page would blame the voter's connection.
 **Failed.** A location with its own headers inherits none, so the first version lost HSTS, as a second tester (model) found. It also passed on 504.
 
 **Cost.** Operators must install the new configuration.
+
+## Requests that nginx cannot parse
+
+A tester (model) then got HTML for 414 and for large headers. The configuration had no error page for 400, 405, 497, 500, 501 or 505 either.
+These now share one location, which is not a named one because nginx may have no URI yet. `NginxTest#refusesInvalidRequestsWithTheErrorsOfTheApi` failed before.
+Over HTTP/2, nginx closes the connection for an oversized field, without consulting an error page.

@@ -136,6 +136,19 @@ class NginxTest {
   }
 
   @Test
+  void refusesInvalidRequestsWithTheErrorsOfTheApi() throws IOException {
+    String padding = "a".repeat(9000);
+    assertApiError("GET /" + padding + " HTTP/1.0", 414, "uri_too_long");
+    assertApiError("GET / HTTP/1.0\r\nCookie: " + padding, 431, "headers_too_large");
+    assertApiError("GET /%zz HTTP/1.0", 400, "malformed");
+    assertApiError("GET / HTTP/3.0", 400, "malformed");
+    assertApiError("POST / HTTP/1.1\r\nHost: a\r\nTransfer-Encoding: gzip", 400, "malformed");
+    assertApiError("TRACE / HTTP/1.0\r\nContent-Length: 1000000", 405, "method_not_allowed");
+    assertApiError("GET //error HTTP/1.0", 502, "unreachable");
+    assertApiError("GET /%2Ferror HTTP/1.0", 502, "unreachable");
+  }
+
+  @Test
   void servesNoExpiredStatusWhileTheReplicaHangs() throws InterruptedException {
     AtomicInteger requestCount = new AtomicInteger();
     startUpstream(
@@ -183,6 +196,17 @@ class NginxTest {
             ListenerLimits.PUBLIC,
             TrustedProxies.parse(List.of("127.0.0.1"), TrustedProxies.Header.X_FORWARDED_FOR))
         .join();
+  }
+
+  private void assertApiError(String head, int expectedStatus, String expectedCode)
+      throws IOException {
+    assertThat(sendPlainRequest(head))
+        .startsWith("HTTP/1.1 " + expectedStatus)
+        .contains(
+            "Content-Type: application/json",
+            "Strict-Transport-Security",
+            "Access-Control-Allow-Origin: *",
+            "{\"error\":\"" + expectedCode + "\"");
   }
 
   private String sendPlainRequest(String head) throws IOException {
