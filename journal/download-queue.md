@@ -24,3 +24,14 @@ more than its network's share.
 **Cost.** A refusal can take 15 s. Beyond 512 waiting networks requests are refused as before. The voters' tables have no queue, because their requests hold a permit only while the replica works on them.
 
 **Tests.** `LogRoutesTest.auditorGetsTheNextPermitWhileOtherNetworksHoldTheReserveToo` got 503 before. `PublicRequestTest` covers stalled readers.
+
+## Hundreds of networks: open
+
+The same load on 0.2.0, one run each: `audit` verified in 4 s alone and in 20 s beside 200 networks, and failed with 503 after 32 s beside 700.
+The 128 permits change hands every 5 s, so 384 networks get one within the queue's 15 s, and only 512 can wait.
+`PublicRequestTest#auditorIsServedBesideHundredsOfStalledNetworks` is marked as expected to fail. No fix was built. By calculation:
+
+- A longer queue or timeout only moves the threshold.
+- Turns that shorten with the queue last about 2 s at 700 networks. In a crowd of honest auditors, nobody below 4 Mbit/s would then finish a chunk of 1 MiB.
+- Demoting networks whose transfer was aborted fails against a client that disconnects just before.
+- Streaming from the disk would let a stalled reader hold no permit, but replaces the response path. 700 networks that do read would still get one chunk in 37 s each, at 20 MB/s.

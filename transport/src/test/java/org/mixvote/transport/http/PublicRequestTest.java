@@ -24,6 +24,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.condition.EnabledOnOs;
 import org.junit.jupiter.api.condition.OS;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 @EnabledOnOs(value = OS.LINUX, disabledReason = "other systems have one loopback address")
 @Timeout(120)
@@ -76,6 +77,30 @@ class PublicRequestTest {
     server.startListener(new HttpServerOptions());
     for (int network = 1; network <= 4; network++) {
       requestHead(server.connectSocket("127.1." + network + ".1"), "GET /blob");
+    }
+
+    assertThat(requestHead(server.connectSocket("127.0.1.1"), "GET /blob"))
+        .startsWith("HTTP/1.1 200");
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "512 networks fill the queue, and each stalled reader holds its permit for 5 s",
+      withExceptions = AssertionError.class)
+  void auditorIsServedBesideHundredsOfStalledNetworks() throws Exception {
+    Response download = Response.ofBytes(new byte[8 << 20]);
+    RequestLimit limit = new RequestLimit("download", 2, 1).enableQueue();
+    server.router.addGet("/blob", limit, _ -> CompletableFuture.completedFuture(download));
+    HttpServerOptions options = new HttpServerOptions().setHost("127.0.0.1").setPort(0);
+    server.listener =
+        HttpListener.start(server.vertx, options, server.router, ListenerLimits.PUBLIC).join();
+    for (int network = 0; network < 700; network++) {
+      String address = "127.%s.%s.1".formatted(1 + network / 256, network % 256);
+      sendRequest(server.connectSocket(address), "GET /blob");
+    }
+    // The listener reads its sockets in any order, so the auditor waits until the queue is full.
+    for (int attempt = 0; attempt < 3000 && limit.getRefusedCount() == 0; attempt++) {
+      Thread.sleep(10);
     }
 
     assertThat(requestHead(server.connectSocket("127.0.1.1"), "GET /blob"))
