@@ -21,4 +21,21 @@ and new TLS connections from each voter. The other six shared 9 or 10 cores and 
 | HTTP/2 | 50 s | 151,500 | 145,658 | 145,723 |
 
 No node crashed, and all were ready afterwards. In the second run, 5,447 of the 5,842 voters who gave up did so at the page, and about 75,000 requests to replica 0 lost their
-connection. Its cores were 38% idle, while the generator's and the other replicas' were saturated. So the fault may be the generator's, or lie in the eviction of connections. That is open.
+connection. Its cores were 38% idle, while the generator's and the other replicas' were saturated.
+
+## The lost connections
+
+That run recorded neither the replica's counters nor the phase of each failure. A smaller one did: one replica with 3 cores and 5,000 descriptors served only the page's four
+requests, to 600 voters a second from random networks. It evicted idle connections throughout. Each row is one run.
+
+| Generator | Its scheduling lag, p99 | Voters | Failed requests | Gave up | `handshake_limit` |
+| --- | --- | --- | --- | --- | --- |
+| 2 cores | 43 ms | 12,000 | 3 | 0 | 0 |
+| 1 core, shared with 4 busy loops | 1.4 to 5.2 s | 18,000 | 48,866 | 11,836 | 51,599 |
+
+The second row has the earlier symptoms: EOF and broken pipes, voters who give up at the page, and a replica that is over half idle. 48,647 of its failures were in the
+handshake. A starved generator delays every handshake at once. They fill the table of unfinished ones, which then closes each before the generator has finished it, and retries keep it full.
+Independent browsers would do that only if their mean handshake took about 2 s. So that rule is unchanged, and the generator now reports its own lag as an invalid run.
+
+The guess that eviction closes new connections was wrong for random networks, but [right for a carrier's NAT](carrier-eviction.md), which the generator had not modelled.
+A first attempt with six cold replicas on 2 cores showed only their saturation. No run had network delay.

@@ -10,8 +10,9 @@ import java.util.Map;
 import java.util.TreeMap;
 
 /**
- * Decides which connections of one listening socket stay open. At a limit it evicts a connection of
- * the heaviest client, so holding connections excludes nobody else. Thread-safe.
+ * Decides which connections of one listening socket stay open. At a limit it evicts the longest
+ * idle connection under ordinary load, and otherwise one of the heaviest client, so holding
+ * connections excludes nobody else. Thread-safe.
  */
 public final class ConnectionTable {
   /** Why a connection was refused or closed. */
@@ -40,6 +41,9 @@ public final class ConnectionTable {
       return connections.countItemsOfHeaviestNetwork() - evictionAllowance;
     }
   }
+
+  /** A network's share is large above 1/32 of the connection limit, in any one state. */
+  private static final int NETWORK_SHARE_DIVISOR = 32;
 
   private final ConnectionLimits limits;
   private final FairShareTable<Connection> handshaking = new FairShareTable<>();
@@ -111,14 +115,11 @@ public final class ConnectionTable {
       evictConnection(handshaking.findHeaviestItem().orElseThrow(), Refusal.HANDSHAKE_LIMIT);
     } else if (handshaking.countItems() + idle.countItems() + busy.countItems()
         >= limits.maximumCount()) {
-      State state =
-          states.stream()
-              .filter(candidate -> candidate.connections().countItems() > 0)
-              .max(Comparator.comparingInt(State::computeEvictionPriority))
-              .orElseThrow();
-      evictConnection(
-          state.connections().findHeaviestItem().orElseThrow(),
-          state.connections().equals(idle) ? Refusal.IDLE_EVICTION : Refusal.CONNECTION_LIMIT);
+      if (isOrdinaryLoad()) {
+        evictConnection(idle.findOldestItem().orElseThrow(), Refusal.IDLE_EVICTION);
+      } else {
+        evictHeaviestConnection();
+      }
     }
     handshaking.addItem(client, connection);
   }
@@ -157,5 +158,29 @@ public final class ConnectionTable {
     return busy.removeItem(connection)
         || idle.removeItem(connection)
         || handshaking.removeItem(connection);
+  }
+
+  /**
+   * Tells whether most connections are idle and no network holds a large share. A carrier's NAT is
+   * always the heaviest network, and would otherwise lose connections that its voters are using.
+   */
+  private boolean isOrdinaryLoad() {
+    int maximumCountPerNetwork = limits.maximumCount() / NETWORK_SHARE_DIVISOR;
+    return idle.countItems() >= limits.maximumCount() / 2
+        && states.stream()
+            .allMatch(
+                state ->
+                    state.connections().countItemsOfHeaviestNetwork() <= maximumCountPerNetwork);
+  }
+
+  private void evictHeaviestConnection() {
+    State state =
+        states.stream()
+            .filter(candidate -> candidate.connections().countItems() > 0)
+            .max(Comparator.comparingInt(State::computeEvictionPriority))
+            .orElseThrow();
+    evictConnection(
+        state.connections().findHeaviestItem().orElseThrow(),
+        state.connections().equals(idle) ? Refusal.IDLE_EVICTION : Refusal.CONNECTION_LIMIT);
   }
 }
