@@ -71,6 +71,42 @@ class BallotVerificationQueueTest {
   }
 
   @Test
+  void networkThatChangesItsAddressDelaysNoRevoteAndKeepsFewBallotsPending() {
+    for (int address = 1; address <= 2; address++) {
+      var _ = verifyBallotFromAddress(INVALID_BALLOT, address);
+      workers.remove().run();
+    }
+    batches.clear();
+
+    var flood =
+        IntStream.range(3, 3000)
+            .mapToObj(address -> verifyBallotFromAddress(INVALID_BALLOT, address))
+            .toList();
+    long pendingCount = flood.stream().filter(result -> !result.isDone()).count();
+    var _ = verifyBallot(REVOTE, true, "voter");
+    workers.remove().run();
+
+    assertThat(batches.getFirst().getFirst()).isEqualTo(REVOTE);
+    assertThat(pendingCount).isEqualTo(SUSPECT_QUEUE_CAPACITY);
+  }
+
+  @Test
+  void floodFromOneAddressDelaysNoOtherAddressOfItsNetwork() {
+    for (int count = 0; count < 2 + SUSPECT_QUEUE_CAPACITY; count++) {
+      var _ = verifyBallotFromAddress(INVALID_BALLOT, 1);
+      if (count < 2) {
+        workers.remove().run();
+      }
+    }
+    batches.clear();
+
+    var _ = verifyBallotFromAddress(FIRST_BALLOT, 2);
+    workers.remove().run();
+
+    assertThat(batches.getFirst().getFirst()).isEqualTo(FIRST_BALLOT);
+  }
+
+  @Test
   void reportsLocalFailureAsErrorAndKeepsItsWorker() {
     var failed = verifyBallot(new byte[0], false, "a");
     workers.remove().run();
@@ -168,6 +204,12 @@ class BallotVerificationQueueTest {
       byte[] entry, boolean isRevote, String clientId) {
     return queue.verifyBallot(
         entry, isRevote, ClientId.ofName(clientId), CompletableFuture::completedFuture);
+  }
+
+  private CompletableFuture<Optional<Rejection>> verifyBallotFromAddress(
+      byte[] entry, int address) {
+    ClientId clientId = new ClientId(List.of("network", "address " + address));
+    return queue.verifyBallot(entry, false, clientId, CompletableFuture::completedFuture);
   }
 
   private List<CompletableFuture<Optional<Rejection>>> submitBallots(
