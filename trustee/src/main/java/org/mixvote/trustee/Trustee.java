@@ -203,7 +203,13 @@ public final class Trustee implements AutoCloseable {
     runner.startDuty("reception", new ReceptionDuty(context, board));
     runner.startDuty("early-shuffle", new EarlyShuffleDuty(context, shuffleCache, board));
     runner.startDuty(
-        "shuffle", new ShuffleDuty(context, factorCache, shuffleCache, options.mayPostReady()));
+        "shuffle",
+        new ShuffleDuty(
+            context,
+            factorCache,
+            shuffleCache,
+            options.mayPostReady(),
+            options.isLeaseSuspended()));
     runner.startDuty("blob-recovery", new BlobRecoveryDuty(context, board));
     runner.startDuty("decryption", new DecryptionDuty(context));
     runner.startDuty("aggregate-shares", new AggregateShareDuty(context));

@@ -17,6 +17,8 @@ import org.mixvote.trustee.duty.DutyContext;
  * @param additionalDuties creates the duties, by name, that the trustee's role adds to the common
  *     ones
  * @param mayPostReady tells whether the trustee requests a lease in a state that admits its request
+ * @param isLeaseSuspended tells whether the trustee withholds its shuffle although it holds the
+ *     lease
  */
 public record TrusteeOptions(
     Manifest manifest,
@@ -24,4 +26,5 @@ public record TrusteeOptions(
     Path directory,
     TrusteeDecorator decorator,
     Function<DutyContext, Map<String, Duty>> additionalDuties,
-    Predicate<ElectionSnapshot> mayPostReady) {}
+    Predicate<ElectionSnapshot> mayPostReady,
+    Predicate<ElectionSnapshot> isLeaseSuspended) {}

@@ -7,16 +7,17 @@ import org.mixvote.transport.http.RequestLimit;
 import org.mixvote.transport.http.Response;
 import org.mixvote.transport.http.Router;
 import org.mixvote.trustee.mixer.HeartbeatSender;
+import org.mixvote.trustee.node.HeartbeatChannel;
 import org.mixvote.trustee.relay.TrusteeRequests;
 
-/** Receives the mixers' heartbeats on a replica's node listener. */
+/** Receives the mixers' heartbeats on a replica's node listener, and reports their ages. */
 public final class HeartbeatRoute {
   /** Leaves room for a key that runs twice. */
-  private static final int REQUEST_COUNT_PER_TRUSTEE = 2 * HeartbeatSender.CONNECTION_COUNT;
+  private static final int REQUEST_COUNT_PER_TRUSTEE = 2 * HeartbeatChannel.CONNECTION_COUNT;
 
   private HeartbeatRoute() {}
 
-  /** Adds the route to {@code router}, and returns the extensions that its heartbeats obtain. */
+  /** Adds the routes to {@code router}, and returns the extensions that heartbeats obtain. */
   public static MixerExtensions addRoute(Router router, Manifest manifest) {
     MixerExtensions extensions = new MixerExtensions(manifest, OverdueDuty::readClockMs);
     // This replica may have missed any mixer's heartbeat while it was down.
@@ -24,14 +25,22 @@ public final class HeartbeatRoute {
     router.addPost(
         HeartbeatSender.PATH,
         0,
-        new RequestLimit(
-            "heartbeat",
-            manifest.getTrustees().size() * REQUEST_COUNT_PER_TRUSTEE,
-            REQUEST_COUNT_PER_TRUSTEE),
+        createRequestLimit("heartbeat", manifest),
         request -> {
           extensions.recordHeartbeat(TrusteeRequests.identifySender(manifest, request));
           return CompletableFuture.completedFuture(Response.ofNoContent());
         });
+    router.addGet(
+        HeartbeatPoller.PATH,
+        createRequestLimit("heartbeat_ages", manifest),
+        _ ->
+            CompletableFuture.completedFuture(
+                Response.ofBytes(HeartbeatPoller.encodeAges(extensions.computeHeartbeatAgesMs()))));
     return extensions;
+  }
+
+  private static RequestLimit createRequestLimit(String name, Manifest manifest) {
+    return new RequestLimit(
+        name, manifest.getTrustees().size() * REQUEST_COUNT_PER_TRUSTEE, REQUEST_COUNT_PER_TRUSTEE);
   }
 }

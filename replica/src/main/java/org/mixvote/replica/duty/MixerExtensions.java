@@ -1,9 +1,11 @@
 package org.mixvote.replica.duty;
 
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
 import java.util.function.LongSupplier;
+import java.util.function.Predicate;
 import org.mixvote.election.manifest.CascadeRules;
 import org.mixvote.election.manifest.CascadeSettings;
 import org.mixvote.election.manifest.Manifest;
@@ -23,21 +25,30 @@ import org.slf4j.LoggerFactory;
  * <p>A mixer is omitted only through honest replicas: an expiry needs the {@code Overdue} of f + 1
  * of them, and a seal without every mixer needs the shuffle of one. They withhold both entries. A
  * heartbeat proves no progress, so each mixer has one budget for the whole cascade.
+ *
+ * <p>Those entries never expire, and one replica cannot tell a stopped mixer from a failed link. So
+ * a mixer counts as stopped only while a quorum of replicas lack its heartbeats at the same time.
  */
 public final class MixerExtensions {
   private static final Logger LOGGER = LoggerFactory.getLogger(MixerExtensions.class);
+
+  /** Five times the longest interval between two requests for a report. */
+  private static final long MAXIMUM_REPORT_AGE_MS = 10_000;
 
   private final Manifest manifest;
   private final CascadeRules rules;
   private final LongSupplier clockMs;
   private final Map<TrusteeId, Heartbeat> heartbeats = new HashMap<>();
   private final Map<TrusteeId, Extension> extensions = new HashMap<>();
+  private final Map<TrusteeId, PeerReport> peerReports = new HashMap<>();
   private OptionalLong viewTimeMs = OptionalLong.empty();
 
   /** With {@code isRenewed}, {@code timeMs} is the end of an outage after the last heartbeat. */
   private record Heartbeat(long timeMs, boolean isRenewed) {}
 
   private record Extension(long usedMs, long updateTimeMs) {}
+
+  private record PeerReport(long requestTimeMs, List<Long> heartbeatAgesMs) {}
 
   /** Creates an instance without any heartbeat; {@code clockMs} is monotonic. */
   MixerExtensions(Manifest manifest, LongSupplier clockMs) {
@@ -50,6 +61,24 @@ public final class MixerExtensions {
     if (sender.isMixer()) {
       heartbeats.put(sender, new Heartbeat(clockMs.getAsLong(), /* isRenewed= */ false));
     }
+  }
+
+  /** Returns the time since each mixer's last heartbeat, by mixer index. */
+  synchronized List<Long> computeHeartbeatAgesMs() {
+    return manifest.getCommittee(Role.MIXER).getMembers().stream()
+        .map(this::computeHeartbeatAgeMs)
+        .toList();
+  }
+
+  /**
+   * Records the {@link #computeHeartbeatAgesMs} of another replica, unless a newer one is known.
+   */
+  synchronized void recordPeerReport(
+      TrusteeId peer, long requestTimeMs, List<Long> heartbeatAgesMs) {
+    peerReports.merge(
+        peer,
+        new PeerReport(requestTimeMs, heartbeatAgesMs),
+        (known, received) -> known.requestTimeMs() > requestTimeMs ? known : received);
   }
 
   /** Must be called for each new certified view, since a gap between them means an outage. */
@@ -76,19 +105,45 @@ public final class MixerExtensions {
    * absent mixers. That entry cannot be withdrawn, so it follows every mixer's last turn.
    */
   boolean mayReplaceMixers(ElectionSnapshot snapshot) {
+    return snapshot.cascade().orElseThrow().awaitsOnlyReplicas()
+        && !tryAwaitAbsentMixers(snapshot, _ -> true);
+  }
+
+  /**
+   * Tells whether a replica holds the lease and waits for an absent mixer that has returned since
+   * that replica's {@code Ready}. The holder then withholds its shuffle, and its turn does not run.
+   *
+   * <p>A mixer that reaches the holder alone suspends nothing, since the others would expire the
+   * lease. Faulty replicas can still cause that, so a holder whose lease has expired no longer
+   * waits.
+   */
+  boolean trySuspendLease(ElectionSnapshot snapshot) {
     Cascade cascade = snapshot.cascade().orElseThrow();
-    if (!cascade.awaitsOnlyReplicas()) {
-      return false;
-    }
+    return cascade
+            .getLease()
+            .map(Lease::holder)
+            .filter(holder -> !holder.isMixer() && !hasExpiredLease(cascade, holder))
+            .isPresent()
+        && !cascade.isSecondTurnAtRisk()
+        && tryAwaitAbsentMixers(snapshot, mixer -> !isSilentAtQuorum(mixer, rules.graceMs()));
+  }
+
+  private static boolean hasExpiredLease(Cascade cascade, TrusteeId holder) {
+    return cascade.getLeaseHistory().stream()
+        .anyMatch(granted -> granted.hasExpired() && granted.lease().holder().equals(holder));
+  }
+
+  private boolean tryAwaitAbsentMixers(ElectionSnapshot snapshot, Predicate<TrusteeId> isEligible) {
+    Cascade cascade = snapshot.cascade().orElseThrow();
     boolean isExtended = false;
     for (TrusteeId mixer : manifest.getCommittee(Role.MIXER).getMembers()) {
       if (cascade.getStatus(mixer) == CascadeStatus.ABSENT
-          && (snapshot.findCommitment(mixer).isPresent()
-              || snapshot.admitsCommitments(Role.MIXER))) {
+          && (snapshot.findCommitment(mixer).isPresent() || snapshot.admitsCommitments(Role.MIXER))
+          && isEligible.test(mixer)) {
         isExtended |= tryExtendWait(mixer, rules.graceMs());
       }
     }
-    return !isExtended;
+    return isExtended;
   }
 
   /**
@@ -105,11 +160,31 @@ public final class MixerExtensions {
     return isOutage && wasRecent ? new Heartbeat(timeMs, /* isRenewed= */ true) : heartbeat;
   }
 
-  private synchronized boolean tryExtendWait(TrusteeId mixer, long heartbeatTimeoutMs) {
+  private long computeHeartbeatAgeMs(TrusteeId mixer) {
     long timeMs = clockMs.getAsLong();
     Heartbeat heartbeat = heartbeats.get(mixer);
-    if (heartbeat == null
-        || timeMs - renewAfterOutage(heartbeat, timeMs).timeMs() >= heartbeatTimeoutMs) {
+    return heartbeat == null
+        ? Long.MAX_VALUE
+        : timeMs - renewAfterOutage(heartbeat, timeMs).timeMs();
+  }
+
+  /** A replica without a recent report may be receiving heartbeats, so it does not count. */
+  private synchronized boolean isSilentAtQuorum(TrusteeId mixer, long heartbeatTimeoutMs) {
+    long timeMs = clockMs.getAsLong();
+    long peerCount =
+        peerReports.values().stream()
+            .filter(report -> timeMs - report.requestTimeMs() <= MAXIMUM_REPORT_AGE_MS)
+            .filter(report -> report.heartbeatAgesMs().get(mixer.index()) >= heartbeatTimeoutMs)
+            .count();
+    int ownCount = computeHeartbeatAgeMs(mixer) >= heartbeatTimeoutMs ? 1 : 0;
+    return ownCount + peerCount >= manifest.getLogIdentity().getQuorumSize();
+  }
+
+  private synchronized boolean tryExtendWait(TrusteeId mixer, long heartbeatTimeoutMs) {
+    long timeMs = clockMs.getAsLong();
+    if (!heartbeats.containsKey(mixer)
+        || (computeHeartbeatAgeMs(mixer) >= heartbeatTimeoutMs
+            && isSilentAtQuorum(mixer, heartbeatTimeoutMs))) {
       return false;
     }
     long budgetMs = rules.computeExtensionBudgetMs();

@@ -37,6 +37,10 @@ final class OverdueDuty implements Duty {
       return;
     }
     timer.recordView(lease.get(), readClockMs());
+    if (extensions.trySuspendLease(snapshot)) {
+      timer.restartTurn();
+      return;
+    }
     // The holder of an invalid input cannot answer, and keeps its turn when that is rejected.
     if (snapshot.cascade().flatMap(Cascade::getPendingShuffle).isPresent()) {
       return;

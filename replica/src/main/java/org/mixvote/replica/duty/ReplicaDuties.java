@@ -10,11 +10,13 @@ import org.mixvote.election.entry.VerdictSubject;
 import org.mixvote.election.manifest.Manifest;
 import org.mixvote.election.participant.AddressSource;
 import org.mixvote.election.participant.KeyFile;
+import org.mixvote.election.state.Phase;
 import org.mixvote.trustee.Trustee;
 import org.mixvote.trustee.TrusteeDecorator;
 import org.mixvote.trustee.TrusteeOptions;
 import org.mixvote.trustee.duty.Duty;
 import org.mixvote.trustee.duty.DutyContext;
+import org.mixvote.trustee.node.HeartbeatChannel;
 import org.mixvote.trustee.node.TrusteeNode;
 
 /**
@@ -23,10 +25,13 @@ import org.mixvote.trustee.node.TrusteeNode;
  */
 public final class ReplicaDuties implements AutoCloseable {
   private final Trustee trustee;
+  private final HeartbeatChannel heartbeatChannel;
   private final AtomicBoolean hasCheckedShares;
 
-  private ReplicaDuties(Trustee trustee, AtomicBoolean hasCheckedShares) {
+  private ReplicaDuties(
+      Trustee trustee, HeartbeatChannel heartbeatChannel, AtomicBoolean hasCheckedShares) {
     this.trustee = trustee;
+    this.heartbeatChannel = heartbeatChannel;
     this.hasCheckedShares = hasCheckedShares;
   }
 
@@ -50,9 +55,21 @@ public final class ReplicaDuties implements AutoCloseable {
             directory,
             decorator,
             context -> createDuties(context, board, extensions, hasCheckedShares::set),
-            extensions::mayReplaceMixers);
+            extensions::mayReplaceMixers,
+            extensions::trySuspendLease);
+    Trustee trustee = TrusteeNode.startTrustee(vertx, addresses, options, board);
     return new ReplicaDuties(
-        TrusteeNode.startTrustee(vertx, addresses, options, board), hasCheckedShares);
+        trustee,
+        HeartbeatPoller.startPolling(
+            vertx, manifest, addresses, key, () -> isMixing(trustee), extensions),
+        hasCheckedShares);
+  }
+
+  private static boolean isMixing(Trustee trustee) {
+    return trustee
+        .findNewestSnapshot()
+        .filter(snapshot -> snapshot.getPhase() == Phase.MIXING)
+        .isPresent();
   }
 
   /** Creates the duties, by name, that a replica has and a mixer has not. */
@@ -88,6 +105,7 @@ public final class ReplicaDuties implements AutoCloseable {
 
   @Override
   public void close() {
+    heartbeatChannel.close();
     trustee.close();
   }
 }

@@ -35,6 +35,11 @@ final class TurnTimer {
     viewTimeMs = timeMs;
   }
 
+  /** Starts the live lease's turn again at the last view. */
+  void restartTurn() {
+    startTimeMs = viewTimeMs;
+  }
+
   /**
    * Returns when {@code lease} is overdue. With {@code hasShuffle}, that includes the longest time
    * for which leaders can censor the shuffle.

@@ -9,11 +9,12 @@ import java.net.ServerSocket;
 import java.net.URI;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.function.BooleanSupplier;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import org.mixvote.election.manifest.CascadeSettings;
 import org.mixvote.election.manifest.Committee;
 import org.mixvote.election.manifest.Manifest;
@@ -43,6 +44,9 @@ class MixerExtensionsTest {
   private MixerExtensions extensions;
   private long timeMs;
   private int replicaCount = 1;
+
+  /** What replicas 1, 2 and so on report of every mixer in each view of {@link #measureWaitMs}. */
+  private List<Long> peerAgesMs = List.of();
 
   @Test
   void firstTurnEndsOneTurnAfterTheLastHeartbeatAndTheLastTurnOneGraceAfterIt() {
@@ -130,17 +134,80 @@ class MixerExtensionsTest {
   }
 
   @Test
-  @ExpectedToFail("A replica does not learn that the others still receive the mixer's heartbeats")
   void failureOfOneLinkDoesNotLetAReplicaReplaceAMixer() {
     replicaCount = 7;
+    peerAgesMs = List.of(Long.MAX_VALUE, Long.MAX_VALUE, 0L, 0L, 0L, 0L);
     awaitAbsentMixer();
 
-    assertThat(measureWaitMs(VIEW_INTERVAL_MS)).isGreaterThan(GRACE_MS + 5000);
+    assertThat(measureWaitMs(VIEW_INTERVAL_MS)).isEqualTo(BUDGET_MS);
+  }
+
+  @Test
+  void stoppedMixerIsReplacedAfterTheGraceAlthoughTwoReplicasClaimHeartbeats() {
+    replicaCount = 7;
+    peerAgesMs = List.of(0L, 0L, GRACE_MS, GRACE_MS, GRACE_MS, GRACE_MS);
+    awaitAbsentMixer();
+
+    assertThat(measureWaitMs(VIEW_INTERVAL_MS)).isEqualTo(GRACE_MS);
+  }
+
+  @Test
+  void leaseIsOverdueOnlyWhileAQuorumLacksHeartbeatsAtTheSameTime() {
+    replicaCount = 7;
+    awaitAbsentMixer();
+    driver.postReady(SLOW_MIXER);
+    for (int replicaIndex = 1; replicaIndex < replicaCount; replicaIndex++) {
+      for (long endTimeMs = timeMs + GRACE_MS; timeMs < endTimeMs; timeMs += VIEW_INTERVAL_MS) {
+        extensions.recordView();
+      }
+      recordPeerReport(replicaIndex, timeMs, GRACE_MS);
+      assertThat(tryExtendLease()).as("after the report of replica %s", replicaIndex).isTrue();
+    }
+    recordPeerReport(5, timeMs, GRACE_MS);
+    recordPeerReport(4, timeMs, GRACE_MS);
+    recordPeerReport(3, timeMs, 0);
+    recordPeerReport(3, timeMs - 1, GRACE_MS);
+    assertThat(tryExtendLease()).as("after a reordered report").isTrue();
+
+    recordPeerReport(3, timeMs, GRACE_MS);
+
+    assertThat(tryExtendLease()).isFalse();
+  }
+
+  @Test
+  void returnedMixerSuspendsAReplicaLeaseForOneBudget() {
+    grantReplicaLease();
+    assertThat(trySuspendLease()).isFalse();
+    extensions.recordHeartbeat(SLOW_MIXER);
+    assertThat(trySuspendLease()).as("with heartbeats at this replica only").isFalse();
+    recordPeerReport(1, timeMs, 0);
+    recordPeerReport(2, timeMs, 0);
+
+    for (; timeMs <= 2 * BUDGET_MS; timeMs += VIEW_INTERVAL_MS) {
+      extensions.recordHeartbeat(SLOW_MIXER);
+      assertThat(trySuspendLease()).as("at %s ms", timeMs).isEqualTo(timeMs < BUDGET_MS);
+    }
+  }
+
+  @Test
+  void replicaLosesAtMostOneTurnToASuspension() {
+    grantReplicaLease();
+    TrusteeId holder = driver.getLease().holder();
+    timeMs += GRACE_MS;
+    extensions.recordHeartbeat(SLOW_MIXER);
+    assertThat(trySuspendLease()).isTrue();
+
+    driver.expireLease();
+    driver.postReady(holder);
+
+    assertThat(driver.getLease().holder()).isEqualTo(holder);
+    assertThat(trySuspendLease()).isFalse();
   }
 
   @Test
   void stallingLeadersRenewAHeartbeatOnlyOnce() {
     replicaCount = 7;
+    peerAgesMs = Collections.nCopies(6, GRACE_MS);
     awaitAbsentMixer();
 
     assertThat(measureWaitMs(10_000)).isEqualTo(10_000 + GRACE_MS);
@@ -179,6 +246,46 @@ class MixerExtensionsTest {
         waitUntil(() -> !mayReplaceMixers());
       }
       waitUntil(this::mayReplaceMixers);
+    } finally {
+      vertx.close().await();
+    }
+  }
+
+  @Test
+  void replicaReplacesAMixerOnlyWhileThePolledReplicasLackItsHeartbeats() throws Exception {
+    replicaCount = 4;
+    runOtherMixers(CascadeSettings.BASE, 1000);
+    driver.advanceUptime(1000);
+    Manifest manifest = election.getManifest();
+    Vertx vertx = VertxFactory.createVertx(1);
+    try {
+      List<MixerExtensions> instances = new ArrayList<>();
+      List<ReplicaAddresses> replicas = new ArrayList<>();
+      for (TrusteeId replica : Committee.ofReplicas(replicaCount).getMembers()) {
+        Router router = new Router();
+        instances.add(HeartbeatRoute.addRoute(router, manifest));
+        Address node = allocateAddress();
+        TrusteeNode.startNodeListener(vertx, manifest, election.getKey(replica), node, router);
+        replicas.add(new ReplicaAddresses(URI.create("http://" + node), node, node, node, null));
+      }
+      extensions = instances.getFirst();
+      waitUntil(() -> extensions.computeHeartbeatAgesMs().getLast() >= 1000);
+      assertThat(mayReplaceMixers()).as("before any report").isFalse();
+      try (var _ =
+          HeartbeatPoller.startPolling(
+              vertx,
+              manifest,
+              new AddressBook(replicas, List.of(new MixerAddresses(allocateAddress(), null))),
+              election.getKey(TrusteeId.ofReplica(0)),
+              () -> true,
+              extensions)) {
+        waitUntil(this::mayReplaceMixers);
+        waitUntil(
+            () -> {
+              instances.subList(1, 3).forEach(peer -> peer.recordHeartbeat(SLOW_MIXER));
+              return !mayReplaceMixers();
+            });
+      }
     } finally {
       vertx.close().await();
     }
@@ -232,8 +339,33 @@ class MixerExtensionsTest {
     while (!mayReplaceMixers()) {
       timeMs += intervalMs;
       extensions.recordView();
+      for (int index = 0; index < peerAgesMs.size(); index++) {
+        recordPeerReport(index + 1, timeMs, peerAgesMs.get(index));
+      }
     }
     return timeMs - startTimeMs;
+  }
+
+  /** Grants a lease to this replica, after all 7 have lacked the absent mixer's heartbeats. */
+  private void grantReplicaLease() {
+    replicaCount = 7;
+    peerAgesMs = Collections.nCopies(6, GRACE_MS);
+    awaitAbsentMixer();
+    assertThat(measureWaitMs(VIEW_INTERVAL_MS)).isEqualTo(GRACE_MS);
+    TrusteeId replica = TrusteeId.ofReplica(0);
+    driver.decideCommitment(replica, true);
+    driver.postReady(replica);
+  }
+
+  private void recordPeerReport(int replicaIndex, long requestTimeMs, long ageMs) {
+    extensions.recordPeerReport(
+        TrusteeId.ofReplica(replicaIndex),
+        requestTimeMs,
+        Collections.nCopies(MIXERS.size(), ageMs));
+  }
+
+  private boolean trySuspendLease() {
+    return extensions.trySuspendLease(driver.getSnapshot());
   }
 
   private boolean tryExtendLease() {

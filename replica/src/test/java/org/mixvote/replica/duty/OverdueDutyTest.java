@@ -95,10 +95,6 @@ class OverdueDutyTest extends TrusteeFixture {
     assertThat(awaitCorrectResult().acceptedShuffles()).containsExactlyInAnyOrderElementsOf(MIXERS);
   }
 
-  private void sendHeartbeat(TrusteeId mixer) {
-    REPLICAS.forEach(replica -> mixerExtensions.get(replica).recordHeartbeat(mixer));
-  }
-
   private void configureCascade(CascadeSettings settings) {
     election =
         new TestElection(

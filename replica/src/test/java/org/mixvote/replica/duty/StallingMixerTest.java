@@ -55,8 +55,4 @@ class StallingMixerTest extends TrusteeFixture {
     assertThat(awaitCorrectResult().acceptedShuffles()).hasSize(5).doesNotContain(STALLING_MIXER);
     assertThat(getCascade().getStatus(STALLING_MIXER)).isEqualTo(CascadeStatus.OUT_OF_ATTEMPTS);
   }
-
-  private void sendHeartbeat(TrusteeId mixer) {
-    REPLICAS.forEach(replica -> mixerExtensions.get(replica).recordHeartbeat(mixer));
-  }
 }

@@ -109,7 +109,8 @@ abstract class TrusteeFixture {
             directory,
             interceptor.toDecorator(),
             duties,
-            trustee.isMixer() ? _ -> true : extensions::mayReplaceMixers),
+            trustee.isMixer() ? _ -> true : extensions::mayReplaceMixers,
+            extensions::trySuspendLease),
         localBoard);
   }
 
@@ -127,6 +128,10 @@ abstract class TrusteeFixture {
 
   void stopTrustee(TrusteeId trustee) {
     trustees.remove(trustee).close();
+  }
+
+  void sendHeartbeat(TrusteeId mixer) {
+    REPLICAS.forEach(replica -> mixerExtensions.get(replica).recordHeartbeat(mixer));
   }
 
   void expireTimeout() {

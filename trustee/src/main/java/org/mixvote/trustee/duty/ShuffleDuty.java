@@ -31,6 +31,7 @@ public final class ShuffleDuty implements Duty {
   private final FactorCache factorCache;
   private final ShuffleCache shuffleCache;
   private final Predicate<ElectionSnapshot> mayPostReady;
+  private final Predicate<ElectionSnapshot> isLeaseSuspended;
   private @Nullable StoredBlob keepList;
   private @Nullable Lease abandonedLease;
 
@@ -40,11 +41,13 @@ public final class ShuffleDuty implements Duty {
       DutyContext context,
       FactorCache factorCache,
       ShuffleCache shuffleCache,
-      Predicate<ElectionSnapshot> mayPostReady) {
+      Predicate<ElectionSnapshot> mayPostReady,
+      Predicate<ElectionSnapshot> isLeaseSuspended) {
     this.shuffleCache = shuffleCache;
     this.context = context;
     this.factorCache = factorCache;
     this.mayPostReady = mayPostReady;
+    this.isLeaseSuspended = isLeaseSuspended;
   }
 
   @Override
@@ -76,7 +79,9 @@ public final class ShuffleDuty implements Duty {
       if (shuffleMessage == null || shuffleMessage.attempt() != lease.attempt()) {
         shuffleMessage = uploadShuffle(lease);
       }
-      context.publisher().publishMessage(shuffleMessage);
+      if (!isLeaseSuspended.test(context.getNewestSnapshot())) {
+        context.publisher().publishMessage(shuffleMessage);
+      }
     } catch (CancellationException exception) {
       LOGGER.info("stopped shuffling list {}: {}", lease.inputHash(), exception.getMessage());
     } catch (MalformedDataException exception) {

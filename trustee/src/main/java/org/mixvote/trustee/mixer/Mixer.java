@@ -64,7 +64,8 @@ public final class Mixer implements AutoCloseable {
             configuration.dataDirectory(),
             decorator,
             _ -> Map.of(),
-            _ -> true);
+            _ -> true,
+            _ -> false);
     int coreCount = Runtime.getRuntime().availableProcessors();
     ResourceStack resources = new ResourceStack();
     try {
@@ -86,7 +87,7 @@ public final class Mixer implements AutoCloseable {
       Trustee trustee = TrusteeNode.startTrustee(vertx, configuration.addresses(), options, board);
       resources.addResource(trustee);
       resources.addResource(
-          new HeartbeatSender(
+          HeartbeatSender.startSending(
               vertx, configuration, decorator.heartbeat().apply(() -> canStillShuffle(trustee))));
       LogFollower follower = board.startFollower(configuration.dataDirectory());
       resources.addResource(follower);
