@@ -10,8 +10,7 @@ the blob from its key and uploads it, provided that the hash is the logged one, 
 alone: at most 2f deny an acknowledged blob, and 2f + 1 honest ones deny a lost one. Uploading again after a timeout was rejected, because commitments of a
 large roll are rightly pending for long.
 
-**Limits.** The author must run again. Plaintexts and accusations are not recomputed. Their author is a replica, so it would have to be frozen before the
-submission, and then lose its own copy too.
+**Limits.** The author must run again. Later losses and plaintexts needed [another fix](late-blob-loss.md).
 
 **Cost.** Five small requests from each trustee to each replica, and again after a restart.
 

@@ -88,6 +88,8 @@ public final class ReplicaDuties implements AutoCloseable {
         new OverdueDuty(context, board, extensions),
         "combination",
         new CombinationDuty(context, receivedShares),
+        "plaintext-recovery",
+        new PlaintextRecoveryDuty(context, receivedShares),
         "accusations",
         new AccusationDuty(context, receivedShares, shareCheckListener),
         "result",

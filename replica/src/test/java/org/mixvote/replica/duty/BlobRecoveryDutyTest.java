@@ -2,10 +2,15 @@ package org.mixvote.replica.duty;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import org.junit.jupiter.api.Test;
+import org.mixvote.election.entry.PlaintextsMessage;
+import org.mixvote.election.manifest.Timeouts;
 import org.mixvote.election.state.cascade.CascadeStatus;
+import org.mixvote.election.testing.TestElection;
 import org.mixvote.tlog.blob.BlobReference;
 import org.mixvote.tlog.blob.StoredBlob;
 
@@ -29,5 +34,68 @@ class BlobRecoveryDutyTest extends TrusteeFixture {
 
     assertThat(getCascade().getStatus(MIXERS.getFirst())).isEqualTo(CascadeStatus.ACCEPTED);
     assertThat(lostBlobs).hasSize(5).containsAll(mixer.uploads);
+  }
+
+  @Test
+  void runningTrusteesRestoreEveryBlobThatIsLostAfterTheResult() throws Exception {
+    shortenRecheckInterval();
+    startTrusteesExcept();
+    runVoting();
+    awaitCorrectResult();
+    List<BlobReference> lostBlobs = new ArrayList<>(board.getSnapshot().blobs());
+    lostBlobs.remove(election.getRoll().toBlob().getReference());
+
+    lostBlobs.forEach(board::deleteBlob);
+
+    waitUntil(() -> lostBlobs.stream().allMatch(board::hasBlob));
+    awaitCorrectResult();
+  }
+
+  @Test
+  void anotherReplicaRestoresLostPlaintextsWhoseAuthorCannot() throws Exception {
+    shortenRecheckInterval();
+    Interceptor author = getInterceptor(REPLICAS.getFirst());
+    author.messageFault =
+        message -> {
+          if (message instanceof PlaintextsMessage claim) {
+            author.isTransferFailing = () -> true;
+            board.deleteBlob(claim.plaintexts().reference());
+          }
+          return message;
+        };
+    startTrusteesExcept();
+    runVoting();
+    waitUntil(() -> !board.getSnapshot().count().getClaims(0).isEmpty());
+
+    waitUntil(
+        () -> {
+          expireTimeout();
+          return board.getSnapshot().getOutcome().isPresent();
+        });
+
+    awaitCorrectResult();
+    assertThat(board.getSnapshot().count().getClaims(0)).hasSize(1);
+  }
+
+  private void shortenRecheckInterval() {
+    Timeouts timeouts = MANIFEST.getTimeouts();
+    election =
+        new TestElection(
+            4,
+            4,
+            13,
+            builder ->
+                builder.setTimeouts(
+                    new Timeouts(
+                        timeouts.roundTimeoutMs(),
+                        timeouts.censorshipTimeoutMs(),
+                        timeouts.clockSkewMs(),
+                        /* tickIntervalMs= */ 1,
+                        timeouts.maximumTickGapMs(),
+                        timeouts.ceremonyTimeoutMs(),
+                        timeouts.leaseBaseMs(),
+                        timeouts.leaseMicrosecondsPerBallot(),
+                        timeouts.graceMs())));
+    board = new InMemoryBoard(election);
   }
 }

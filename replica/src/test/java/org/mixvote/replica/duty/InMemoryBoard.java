@@ -75,6 +75,10 @@ final class InMemoryBoard {
     return election.acknowledgeBlob(blob.getReference());
   }
 
+  boolean hasBlob(BlobReference reference) {
+    return blobs.containsKey(reference);
+  }
+
   void deleteBlob(BlobReference reference) {
     blobs.remove(reference);
   }
@@ -140,7 +144,7 @@ final class InMemoryBoard {
 
     @Override
     public boolean isBlobStored(BlobReference reference) {
-      return blobs.containsKey(reference);
+      return hasBlob(reference);
     }
 
     @Override

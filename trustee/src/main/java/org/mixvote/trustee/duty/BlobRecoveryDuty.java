@@ -1,13 +1,8 @@
 package org.mixvote.trustee.duty;
 
 import java.io.IOException;
-import java.time.Duration;
-import java.util.ArrayList;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
-import java.util.Set;
-import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.mixvote.common.Hash;
 import org.mixvote.crypto.elgamal.CiphertextList;
@@ -19,14 +14,8 @@ import org.mixvote.election.entry.ShuffleMessage;
 import org.mixvote.election.state.ElectionSnapshot;
 import org.mixvote.election.state.cascade.Cascade;
 import org.mixvote.election.state.cascade.Review;
-import org.mixvote.election.verification.BlobRecords;
-import org.mixvote.tlog.blob.Blob;
-import org.mixvote.tlog.blob.BlobReference;
-import org.mixvote.tlog.blob.StoredBlob;
 import org.mixvote.trustee.board.TrusteeBoard;
 import org.mixvote.trustee.prover.ShuffleDraft;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /**
  * Recomputes and uploads the logged blobs of this trustee that the replicas lack. A replica copies
@@ -34,34 +23,34 @@ import org.slf4j.LoggerFactory;
  * copy.
  */
 public final class BlobRecoveryDuty implements Duty {
-  private static final Logger LOGGER = LoggerFactory.getLogger(BlobRecoveryDuty.class);
-  private static final Duration PROBE_INTERVAL = Duration.ofSeconds(2);
-
   private final DutyContext context;
-  private final TrusteeBoard board;
-  private final Set<BlobReference> handledBlobs = new HashSet<>();
+  private final LostBlobUploader uploader;
 
   public BlobRecoveryDuty(DutyContext context, TrusteeBoard board) {
     this.context = context;
-    this.board = board;
+    this.uploader = new LostBlobUploader(context, board);
   }
 
   @Override
   public void handleSnapshot(ElectionSnapshot snapshot) throws IOException, InterruptedException {
+    uploader.repeatUntilNewerView(snapshot, this::recoverOwnBlobs);
+  }
+
+  private void recoverOwnBlobs(ElectionSnapshot snapshot) throws IOException, InterruptedException {
     Optional<Review<CommitmentMessage>> commitment = snapshot.findCommitment(context.self());
     if (commitment.isPresent()) {
-      recoverBlobs(commitment.get().getMessage().getBlobs(), this::computeCommitment);
+      uploader.recoverBlobs(commitment.get().getMessage().getBlobs(), this::computeCommitment);
     }
     if (snapshot.cascade().isPresent()) {
       Cascade cascade = snapshot.cascade().get();
-      recoverBlobs(
+      uploader.recoverBlobs(
           cascade.findKeepList(context.self()).stream().toList(),
           () -> List.of(context.prover().createKeepList(cascade.getInput().getBallotCount())));
       for (ShuffleMessage shuffle : listOwnShuffles(cascade)) {
-        recoverBlobs(shuffle.getBlobs(), () -> computeShuffle(snapshot, shuffle.inputHash()));
+        uploader.recoverBlobs(
+            shuffle.getBlobs(), () -> computeShuffle(snapshot, shuffle.inputHash()));
       }
     }
-    Thread.sleep(PROBE_INTERVAL);
   }
 
   private List<ShuffleMessage> listOwnShuffles(Cascade cascade) {
@@ -69,44 +58,6 @@ public final class BlobRecoveryDuty implements Duty {
         .filter(review -> review.getAuthor().equals(context.self()))
         .map(Review::getMessage)
         .toList();
-  }
-
-  /** Uploads only bytes whose hash is logged, so it can never publish a second shuffle. */
-  private void recoverBlobs(List<StoredBlob> loggedBlobs, Supplier<List<RecordSource>> computation)
-      throws IOException, InterruptedException {
-    List<BlobReference> lostBlobs = findLostBlobs(loggedBlobs);
-    if (lostBlobs.isEmpty()) {
-      return;
-    }
-    LOGGER.warn(
-        "the replicas lack the logged blobs {}, so they are computed again",
-        lostBlobs.stream().map(BlobReference::id).toList());
-    for (RecordSource records : context.callAtLowPriorityUntilClose(computation)) {
-      Blob blob = BlobRecords.toBlob(records);
-      if (lostBlobs.contains(blob.getReference())) {
-        try (Upload upload = new Upload(context, blob)) {
-          upload.awaitStorage();
-        }
-      }
-    }
-    handledBlobs.addAll(lostBlobs);
-  }
-
-  private List<BlobReference> findLostBlobs(List<StoredBlob> loggedBlobs) {
-    List<BlobReference> lostBlobs = new ArrayList<>();
-    for (StoredBlob logged : loggedBlobs) {
-      BlobReference reference = logged.reference();
-      try {
-        if (handledBlobs.contains(reference) || board.isBlobStored(reference)) {
-          handledBlobs.add(reference);
-        } else {
-          lostBlobs.add(reference);
-        }
-      } catch (IOException exception) {
-        LOGGER.debug("blob {} is probed again later: {}", reference.id(), exception.toString());
-      }
-    }
-    return lostBlobs;
   }
 
   private List<RecordSource> computeCommitment() {

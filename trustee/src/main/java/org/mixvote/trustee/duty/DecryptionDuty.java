@@ -1,6 +1,7 @@
 package org.mixvote.trustee.duty;
 
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -114,7 +115,18 @@ public final class DecryptionDuty implements Duty {
     for (Map.Entry<Integer, ShardDelivery> shard : deliveries.entrySet()) {
       shard
           .getValue()
-          .resendShard(clock, timeoutMs, () -> checker.needsPlaintexts(snapshot, shard.getKey()));
+          .resendShard(clock, timeoutMs, () -> isShardNeeded(checker, snapshot, shard.getKey()));
+    }
+  }
+
+  /** Unreadable plaintexts may be lost, and only a replica with the shares can restore them. */
+  private static boolean isShardNeeded(
+      DecryptionChecker checker, ElectionSnapshot snapshot, int shardIndex) {
+    try {
+      return checker.needsPlaintexts(snapshot, shardIndex);
+    } catch (UncheckedIOException exception) {
+      LOGGER.warn("cannot read the plaintexts of shard {}: {}", shardIndex, exception.toString());
+      return true;
     }
   }
 }
