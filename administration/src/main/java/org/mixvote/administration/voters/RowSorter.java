@@ -44,7 +44,8 @@ final class RowSorter implements Closeable {
   static Hash hashRow(VoterColumns columns, CsvReader.Row row) {
     try {
       return Hash.compute(
-          VoterCells.parseId(columns.readCells(row, FieldName.of(VoterField.ID))).getBytes(UTF_8));
+          Voter.foldId(VoterCells.parseId(columns.readCells(row, FieldName.of(VoterField.ID))))
+              .getBytes(UTF_8));
     } catch (MalformedDataException _) {
       return encodeCells(row).toHash();
     }
@@ -72,7 +73,9 @@ final class RowSorter implements Closeable {
     }
   }
 
-  /** Passes all rows to {@code consumer} in order. Call it once, after the last addition. */
+  /**
+   * Passes each id's first row to {@code consumer} in order. Call it once, after the last addition.
+   */
   void drainRows(IOConsumer<CsvReader.Row> consumer) throws IOException {
     chunks.drainRecords(
         record -> {
@@ -82,6 +85,10 @@ final class RowSorter implements Closeable {
             readChunk(record, consumer);
           }
         });
+  }
+
+  /** Passes the other rows to {@code consumer}. Call it once, after {@link #drainRows}. */
+  void drainRepeatedRows(IOConsumer<CsvReader.Row> consumer) throws IOException {
     repeatedChunks.drainRecords(record -> readChunk(record, consumer));
   }
 

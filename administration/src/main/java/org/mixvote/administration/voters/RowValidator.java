@@ -74,8 +74,9 @@ final class RowValidator {
         RowSorter sorter = new RowSorter(columns, temporaryDirectory)) {
       csv.readRows(row -> splitRow(csv, row, sorter));
       sorter.drainRows(this::addPendingRow);
-      // The last rows may be too few to compare with each other.
-      selectPendingRows(Stream.concat(previousRows.stream(), pendingRows.stream()).toList());
+      selectLastRows();
+      sorter.drainRepeatedRows(this::addPendingRow);
+      selectLastRows();
       pipeline.submitBatch();
     }
     for (CsvReader.Row row : csv.listTitleRows()) {
@@ -132,8 +133,15 @@ final class RowValidator {
     pendingRows.add(row);
     sampleCharacterCount += countCharacters(row);
     if (pendingRows.size() == SAMPLE_SIZE || sampleCharacterCount > MAXIMUM_BATCH_CHARACTER_COUNT) {
+      previousRows = pendingRows;
       selectPendingRows(pendingRows);
     }
+  }
+
+  /** The last rows may be too few to compare with each other. */
+  private void selectLastRows() throws IOException {
+    previousRows = Stream.concat(previousRows.stream(), pendingRows.stream()).toList();
+    selectPendingRows(previousRows);
   }
 
   private void selectPendingRows(List<CsvReader.Row> sample) throws IOException {
@@ -146,7 +154,6 @@ final class RowValidator {
     for (CsvReader.Row row : pendingRows) {
       selectRow(structure, row);
     }
-    previousRows = pendingRows;
     pendingRows = new ArrayList<>();
     sampleCharacterCount = 0;
   }
