@@ -10,6 +10,10 @@ import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.util.HexFormat;
 import java.util.List;
+import java.util.concurrent.Callable;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -53,6 +57,31 @@ class KeyCommandTest {
 
     runCommand("key passphrase --key ? --passphrase-file ? --remove", key, second).assertSuccess();
     runCommand("key check --key ? --identity ?", key, identity).assertSuccess();
+  }
+
+  @Test
+  void onlyOneOfTwoConcurrentChangesSucceeds() throws Exception {
+    runCommand(
+            "keygen --role mixer --name a --key ? --identity ? --passphrase-file ?",
+            key,
+            identity,
+            passphrase)
+        .assertSuccess();
+    Path second = writePassphrase("second", "the second passphrase");
+    Callable<Integer> change =
+        () ->
+            runCommand(
+                    "key passphrase --key ? --passphrase-file ? --new-passphrase-file ?",
+                    key,
+                    passphrase,
+                    second)
+                .exitStatus();
+
+    try (ExecutorService executor = Executors.newFixedThreadPool(2)) {
+      assertThat(executor.invokeAll(List.of(change, change)))
+          .extracting(Future::resultNow)
+          .containsExactlyInAnyOrder(0, 1);
+    }
   }
 
   @Test

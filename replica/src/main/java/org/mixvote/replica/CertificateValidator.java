@@ -15,6 +15,7 @@ import java.security.spec.PSSParameterSpec;
 import java.time.Clock;
 import java.time.Instant;
 import java.util.Collection;
+import java.util.Comparator;
 import java.util.Date;
 import java.util.EnumMap;
 import java.util.List;
@@ -41,6 +42,7 @@ public record CertificateValidator(
   private static final int MINIMUM_RSA_BIT_COUNT = 2048;
 
   private static final int MINIMUM_EC_BIT_COUNT = 224;
+  private static final Set<Integer> BROWSER_EC_BIT_COUNTS = Set.of(256, 384);
   private static final Pattern WEAK_DIGEST = Pattern.compile("MD[245]|SHA-?1");
 
   /** A reason for which a client refuses a chain. */
@@ -91,12 +93,30 @@ public record CertificateValidator(
     }
   }
 
+  /** Returns the earliest expiry of the server's certificate and its intermediates. */
+  public Instant computeExpiry(List<X509Certificate> chain) {
+    Set<PublicKey> trustedKeys = collectTrustedKeys();
+    return chain.stream()
+        .takeWhile(certificate -> !trustedKeys.contains(certificate.getPublicKey()))
+        .min(Comparator.comparing(X509Certificate::getNotAfter))
+        .orElse(chain.getFirst())
+        .getNotAfter()
+        .toInstant();
+  }
+
+  private Set<PublicKey> collectTrustedKeys() {
+    return trustedIssuers.get().stream()
+        .map(X509Certificate::getPublicKey)
+        .collect(Collectors.toSet());
+  }
+
   /** Clients check no signature on a root, and ignore the certificates after a trusted key. */
   private Optional<String> findWeakness(List<X509Certificate> chain) {
-    Set<PublicKey> trustedKeys =
-        trustedIssuers.get().stream()
-            .map(X509Certificate::getPublicKey)
-            .collect(Collectors.toSet());
+    if (chain.getFirst().getPublicKey() instanceof ECKey key
+        && !BROWSER_EC_BIT_COUNTS.contains(key.getParams().getOrder().bitLength())) {
+      return Optional.of("browsers do not support the curve of its key, expected P-256 or P-384");
+    }
+    Set<PublicKey> trustedKeys = collectTrustedKeys();
     for (X509Certificate certificate : chain) {
       X500Principal subject = certificate.getSubjectX500Principal();
       if (isWeakKey(certificate.getPublicKey())) {

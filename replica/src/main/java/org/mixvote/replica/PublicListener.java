@@ -86,8 +86,7 @@ final class PublicListener implements AutoCloseable {
   }
 
   Optional<Instant> findCertificateExpiry() {
-    return certificate.map(
-        value -> value.getValue().certificates().getFirst().getNotAfter().toInstant());
+    return certificate.map(value -> validator.computeExpiry(value.getValue().certificates()));
   }
 
   boolean isCertificateStale() {

@@ -57,7 +57,13 @@ class CertificateValidatorTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"RSA, 1024, SHA256, true", "EC, 256, SHA1, true", "RSA, 2048, SHA256, false"})
+  @CsvSource({
+    "RSA, 1024, SHA256, true",
+    "EC, 256, SHA1, true",
+    "RSA, 2048, SHA256, false",
+    "EC, 384, SHA256, false",
+    "EC, 521, SHA256, true"
+  })
   void shortKeyOrWeakDigestIsADefect(
       String keyAlgorithm, int keyBitCount, String digest, boolean isWeak) throws Exception {
     Issued server =
@@ -77,6 +83,17 @@ class CertificateValidatorTest {
 
     assertThat(findDefectsBelow(oldRoot)).containsExactly(Defect.ISSUER);
     assertThat(findDefectsBelow(weak)).containsExactly(Defect.STRENGTH);
+  }
+
+  @Test
+  void chainExpiresWithAnIntermediateThatPrecedesATrustedKey() throws Exception {
+    Issued expiring = issueCertificate("authority-expiring", 2000, 2031, root);
+    X509Certificate server = issueCertificate(HOST, 2030, 2032, expiring).certificate();
+
+    assertThat(validator.computeExpiry(List.of(server, expiring.certificate())))
+        .isEqualTo("2031-01-01T00:00:00Z");
+    assertThat(validator.computeExpiry(List.of(server, root.certificate(), expiring.certificate())))
+        .isEqualTo("2032-01-01T00:00:00Z");
   }
 
   private Set<Defect> findDefectsBelow(Issued issuer) throws Exception {

@@ -56,7 +56,9 @@ class NodeHealthTest {
               local,
               status ->
                   status.phase().equals("voting") && Readiness.listProblems(status).isEmpty());
-      assertThat(getNode(healthy, MIXER).release()).isEqualTo(Release.VERSION);
+      assertThat(getNode(healthy, MIXER).release())
+          .isEqualTo(Release.VERSION)
+          .isNotIn("0.1.0", "0.2.0");
       assertThat(getNode(healthy, MIXER).missedCeremony()).isFalse();
 
       mixer.close();

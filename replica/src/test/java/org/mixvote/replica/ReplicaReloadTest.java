@@ -8,10 +8,13 @@ import static org.mixvote.replica.LocalElection.saveBallot;
 
 import io.vertx.core.http.HttpClientOptions;
 import io.vertx.core.http.HttpVersion;
+import io.vertx.core.net.TrustOptions;
 import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
+import java.nio.file.attribute.FileTime;
+import java.nio.file.attribute.PosixFilePermissions;
 import java.util.List;
 import java.util.Optional;
 import org.junit.jupiter.api.Test;
@@ -107,14 +110,45 @@ class ReplicaReloadTest {
     }
   }
 
-  private static void runDeployHook(PublicCertificate source, PublicCertificate target)
-      throws Exception {
+  @Test
+  void deployHookReloadsNginxIfItsConfigurationIsInstalled() throws Exception {
+    PublicCertificate source = TestCertificates.createCertificate(directory);
+    PublicCertificate target = TestCertificates.createCertificate(directory);
+    Path mock =
+        Files.writeString(directory.resolve("systemctl"), "#!/bin/sh\necho \"$*\" >\"$0.log\"");
+    Files.setPosixFilePermissions(mock, PosixFilePermissions.fromString("rwx------"));
+
+    runDeployHook(source, target);
+    assertThat(directory.resolve("systemctl.log")).doesNotExist();
+
+    Files.createFile(directory.resolve("mixvote.conf"));
+    runDeployHook(source, target);
+    assertThat(directory.resolve("systemctl.log")).hasContent("try-reload-or-restart nginx");
+  }
+
+  @Test
+  void trustedIssuersFollowTheirFile() throws Exception {
+    Path file = TestCertificates.createCertificate(directory).certificateChainFile();
+    Files.setLastModifiedTime(file, FileTime.fromMillis(1000));
+    TrustOptions first = CertificateAuthorities.readCurrentPemFile(file);
+    assertThat(CertificateAuthorities.readCurrentPemFile(file)).isSameAs(first);
+
+    Files.write(
+        file,
+        Files.readAllBytes(TestCertificates.createCertificate(directory).certificateChainFile()));
+    assertThat(CertificateAuthorities.readCurrentPemFile(file)).isNotSameAs(first);
+  }
+
+  private void runDeployHook(PublicCertificate source, PublicCertificate target) throws Exception {
     ProcessBuilder hook =
         new ProcessBuilder("../deploy/certbot/mixvote.sh")
             .redirectError(ProcessBuilder.Redirect.INHERIT);
     hook.environment().put("RENEWED_LINEAGE", source.privateKeyFile().getParent().toString());
     hook.environment()
         .put("MIXVOTE_CONFIGURATION_DIRECTORY", target.privateKeyFile().getParent().toString());
+    hook.environment()
+        .put("MIXVOTE_NGINX_CONFIGURATION", directory.resolve("mixvote.conf").toString());
+    hook.environment().put("PATH", directory + ":" + System.getenv("PATH"));
     assertThat(hook.start().waitFor()).isZero();
   }
 

@@ -1,7 +1,10 @@
 package org.mixvote.cli.key;
 
 import java.io.IOException;
+import java.nio.file.FileAlreadyExistsException;
+import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.FileTime;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
@@ -16,6 +19,8 @@ import org.mixvote.common.Hash;
 import org.mixvote.common.VerificationException;
 import org.mixvote.election.manifest.Manifest;
 import org.mixvote.election.participant.Identity;
+import org.mixvote.election.participant.KeyFile;
+import org.mixvote.election.participant.Passphrase;
 import org.mixvote.election.participant.Role;
 import org.mixvote.node.directory.NodeSettings;
 import picocli.CommandLine.Command;
@@ -116,18 +121,39 @@ public final class KeyCommand {
       if (isRemoving && newPassphraseFile != null) {
         throw new UsageException("--remove excludes " + NEW_PASSPHRASE_OPTION);
       }
-      key.readKey()
-          .rewrite(
-              key.file,
-              isRemoving
-                  ? Optional.empty()
-                  : Optional.of(
-                      SecretInput.readNewPassphrase(newPassphraseFile, NEW_PASSPHRASE_OPTION)));
+      FileTime modificationTime = Files.getLastModifiedTime(key.file);
+      KeyFile keyFile = key.readKey();
+      Optional<Passphrase> passphrase =
+          isRemoving
+              ? Optional.empty()
+              : Optional.of(
+                  SecretInput.readNewPassphrase(newPassphraseFile, NEW_PASSPHRASE_OPTION));
+      Path lockFile = createLockFile();
+      try {
+        if (!Files.getLastModifiedTime(key.file).equals(modificationTime)) {
+          throw new IOException(key.file + " was changed by another command; nothing was written");
+        }
+        keyFile.rewrite(key.file, passphrase);
+      } finally {
+        // A failure here must not hide which passphrase the key file has.
+        lockFile.toFile().delete();
+      }
       output.printResult(
           Map.of("encrypted", !isRemoving),
           "%s now has %s passphrase. Its backups are unchanged: replace them."
               .formatted(key.file, isRemoving ? "no" : "the new"));
       return ExitStatus.SUCCESS;
+    }
+
+    private Path createLockFile() throws IOException {
+      Path lockFile = Path.of(key.file.toRealPath() + ".lock");
+      try {
+        return Files.createFile(lockFile);
+      } catch (FileAlreadyExistsException exception) {
+        throw new IOException(
+            "another command is changing %s; if none runs, delete %s".formatted(key.file, lockFile),
+            exception);
+      }
     }
   }
 }

@@ -95,7 +95,11 @@ public final class SecretInput {
   }
 
   private static Console requireTerminal(String errorMessage) {
-    return Terminals.findTerminal().orElseThrow(() -> new UsageException(errorMessage));
+    return Terminals.findTerminal()
+        .orElseThrow(
+            () ->
+                new UsageException(
+                    errorMessage + ". A prompt needs a terminal as standard input and output"));
   }
 
   private static Passphrase promptForPassphrase(Console terminal, String prompt)

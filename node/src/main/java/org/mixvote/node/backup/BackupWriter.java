@@ -217,7 +217,7 @@ public final class BackupWriter {
   }
 
   private void addFile(String path, Path source, long size) {
-    addSource(path, () -> Files.newInputStream(source), size);
+    addSource(path, () -> Checksums.openFile(source), size);
   }
 
   private void addSource(String path, Checksums.Source source, long size) {

@@ -2,9 +2,11 @@ package org.mixvote.node.backup;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import java.io.FilterInputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
+import java.nio.file.FileSystemException;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
@@ -75,7 +77,7 @@ record Checksums(SortedMap<String, Hash> hashesByPath) {
 
   /** Durably copies {@code source} to {@code target}, and returns the hash of the copied bytes. */
   static Hash copyFile(Path source, Path target) throws IOException {
-    return copyContent(() -> Files.newInputStream(source), target);
+    return copyContent(() -> openFile(source), target);
   }
 
   static Hash copyContent(Source source, Path target) throws IOException {
@@ -87,7 +89,7 @@ record Checksums(SortedMap<String, Hash> hashesByPath) {
 
   static Hash hashFile(Path file) throws IOException {
     MessageDigest digest = Hash.createDigest();
-    transferFile(() -> Files.newInputStream(file), digest, OutputStream.nullOutputStream());
+    transferFile(() -> openFile(file), digest, OutputStream.nullOutputStream());
     return Hash.fromBytes(digest.digest());
   }
 
@@ -121,6 +123,24 @@ record Checksums(SortedMap<String, Hash> hashesByPath) {
           "the backup is damaged: %s does not match %s".formatted(path, FILE_NAME));
     }
     return actualHash;
+  }
+
+  /** The JDK names no path in a read error, so a copy would attribute it to the target. */
+  static InputStream openFile(Path file) throws IOException {
+    return new FilterInputStream(Files.newInputStream(file)) {
+      @Override
+      public int read(byte[] buffer, int offset, int length) throws IOException {
+        try {
+          return super.read(buffer, offset, length);
+        } catch (IOException cause) {
+          IOException failure =
+              new FileSystemException(
+                  file.toString(), null, "cannot be read: " + cause.getMessage());
+          failure.initCause(cause);
+          throw failure;
+        }
+      }
+    };
   }
 
   private static void transferFile(Source source, MessageDigest digest, OutputStream output)

@@ -63,7 +63,7 @@ public record Preflight(boolean passed, List<Finding> findings) {
       findings.add(
           ListenerChecks.checkCertificate(
               validator.findDefects(chain).values(),
-              chain.getFirst().getNotAfter().toInstant(),
+              validator.computeExpiry(chain),
               manifest.getClosingTime().toInstant()));
     }
 

@@ -5,7 +5,9 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import java.io.IOException;
 import java.net.URI;
 import java.nio.file.Path;
+import java.util.Base64;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 import java.util.regex.Matcher;
@@ -28,6 +30,9 @@ public final class VotingPage {
   private static final Pattern POLICY_ELEMENT =
       Pattern.compile(
           "<meta http-equiv=\"Content-Security-Policy\" content=\"([^\"]+); connect-src [^\";]+\">");
+  private static final Pattern HASH_SOURCE = Pattern.compile("'sha256-([^']+)'");
+  private static final Pattern INLINE_ELEMENT =
+      Pattern.compile("(?s)<(script|style)[^>]*>(.*?)</\\1>");
   private static final int MAXIMUM_REQUEST_COUNT = 4096;
   private static final int MAXIMUM_REQUEST_COUNT_PER_CLIENT = 64;
   private static final int FORMAT_VERSION = 1;
@@ -44,6 +49,7 @@ public final class VotingPage {
       throw new MalformedDataException(
           "expected the voting page, with its content security policy");
     }
+    verifyInlineElements(new String(html, UTF_8), policy.group(1));
     this.html = html;
     // Whoever serves the page can read choices, so only the voter's own cache may store it.
     document =
@@ -87,6 +93,24 @@ public final class VotingPage {
         .addGet("/", limit, pageHandler)
         .addGet("/index.html", limit, pageHandler)
         .addGet("/election.json", limit, configurationHandler);
+  }
+
+  /** A browser ignores a script or style whose hash is not in {@code policy}. */
+  private static void verifyInlineElements(String text, String policy) {
+    Set<String> hashes =
+        INLINE_ELEMENT
+            .matcher(text.replace("\r\n", "\n"))
+            .results()
+            .map(element -> Hash.compute(element.group(2).getBytes(UTF_8)).toBytes())
+            .map(Base64.getEncoder()::encodeToString)
+            .collect(Collectors.toSet());
+    if (!HASH_SOURCE
+        .matcher(policy)
+        .results()
+        .allMatch(source -> hashes.contains(source.group(1)))) {
+      throw new MalformedDataException(
+          "the voting page is damaged: a script or style does not match its content security policy; copy the page again");
+    }
   }
 
   private String buildPolicy(List<URI> replicaUrls) {

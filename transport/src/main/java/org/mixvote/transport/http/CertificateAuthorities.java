@@ -23,7 +23,9 @@ import org.mixvote.common.MalformedDataException;
 /** The issuers that a client trusts for public URLs. */
 public final class CertificateAuthorities {
   private static final String FILE_VARIABLE = "SSL_CERT_FILE";
-  private static final Map<Path, TrustOptions> OPTIONS_BY_FILE = new ConcurrentHashMap<>();
+  private static final Map<Path, CachedOptions> OPTIONS_BY_FILE = new ConcurrentHashMap<>();
+
+  private record CachedOptions(TrustOptions options, long modificationTimeMs) {}
 
   private CertificateAuthorities() {}
 
@@ -31,10 +33,24 @@ public final class CertificateAuthorities {
   static Optional<TrustOptions> findTrustOptions() {
     return Optional.ofNullable(System.getenv(FILE_VARIABLE))
         .filter(file -> !file.isEmpty() && System.getProperty("javax.net.ssl.trustStore") == null)
-        .map(
-            file ->
-                OPTIONS_BY_FILE.computeIfAbsent(
-                    Path.of(file), CertificateAuthorities::readPemFile));
+        .map(file -> readCurrentPemFile(Path.of(file)));
+  }
+
+  /** Rereads {@code file} after a change, and keeps its previous content while it is invalid. */
+  public static TrustOptions readCurrentPemFile(Path file) {
+    long modificationTimeMs = file.toFile().lastModified();
+    CachedOptions cached = OPTIONS_BY_FILE.get(file);
+    if (cached == null || cached.modificationTimeMs() != modificationTimeMs) {
+      try {
+        cached = new CachedOptions(readPemFile(file), modificationTimeMs);
+        OPTIONS_BY_FILE.put(file, cached);
+      } catch (MalformedDataException failure) {
+        if (cached == null) {
+          throw failure;
+        }
+      }
+    }
+    return cached.options();
   }
 
   /** Returns the issuers that this process's clients trust. */

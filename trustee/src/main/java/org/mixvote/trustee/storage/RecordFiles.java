@@ -27,7 +27,7 @@ final class RecordFiles {
   private final Path directory;
   private final Hash electionId;
   private final TrusteeId trustee;
-  private volatile Optional<IOException> writeFailure = Optional.empty();
+  private final WriteMonitor writeMonitor = new WriteMonitor(System::nanoTime);
 
   RecordFiles(Path directory, Hash electionId, TrusteeId trustee) {
     this.directory = directory;
@@ -40,17 +40,12 @@ final class RecordFiles {
     ByteWriter writer = new ByteWriter().writeUint8(FORMAT_VERSION).writeHash(electionId);
     trustee.encode(writer);
     encoder.accept(writer);
-    try {
-      DurableFiles.writeFile(directory.resolve(name), writer.writeHash(writer.toHash()).toBytes());
-      writeFailure = Optional.empty();
-    } catch (IOException failure) {
-      writeFailure = Optional.of(failure);
-      throw failure;
-    }
+    byte[] bytes = writer.writeHash(writer.toHash()).toBytes();
+    writeMonitor.runWrite(() -> DurableFiles.writeFile(directory.resolve(name), bytes));
   }
 
   Optional<IOException> findWriteFailure() {
-    return writeFailure;
+    return writeMonitor.findFailure();
   }
 
   /** Reads the file {@code name}. A damaged file counts as absent, as on an empty disk. */
