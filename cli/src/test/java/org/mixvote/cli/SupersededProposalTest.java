@@ -95,6 +95,27 @@ class SupersededProposalTest {
     runCommand(REPRINT + "./damaged").assertFailure(1, "is damaged; pass");
     runCommand(REPRINT + "./repaired --postponement ./late.receipt").assertSuccess();
     assertThat(readLetter("repaired")).contains("26 March 2130");
+    assertDamageAdmitsNoOlderPostponement();
+  }
+
+  private void assertDamageAdmitsNoOlderPostponement() throws IOException {
+    Path storedFile = fixture.resolvePath("registrar-0/data/reissues/postponement.receipt");
+    String alteredText = Files.readString(storedFile).replace("\nindex", "\nindey");
+    String command = REPRINT + "./outdated --postponement ./early.receipt";
+    for (String text : List.of(alteredText, "")) {
+      Files.writeString(storedFile, text);
+      assertThat(runCommand(command).assertFailure(1, "postponement.superseded").errors())
+          .doesNotContain("replaces it");
+    }
+    Files.delete(storedFile);
+    runCommand(command).assertFailure(1, "postponement.superseded");
+    runCommand(REPRINT + "./outdated").assertFailure(1, "postponement.missing");
+
+    // Release 0.2.0 stored only the receipt.
+    Files.delete(storedFile.resolveSibling("postponement-1"));
+    Files.delete(storedFile.resolveSibling("postponement-2"));
+    Files.writeString(storedFile, alteredText);
+    runCommand(command).assertFailure(1, "postponement.superseded");
   }
 
   @Test

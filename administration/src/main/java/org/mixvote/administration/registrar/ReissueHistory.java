@@ -5,6 +5,9 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Optional;
+import java.util.OptionalInt;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.mixvote.administration.output.PrivateFiles;
@@ -20,6 +23,9 @@ import org.mixvote.math.Point;
 public record ReissueHistory(Path directory) {
   private static final int FORMAT_VERSION = 1;
   private static final String POSTPONEMENT_FILE_NAME = "postponement.receipt";
+
+  /** An empty file's name holds a printed postponement's number, so no damaged byte changes it. */
+  private static final String MARKER_PREFIX = "postponement-";
 
   /** The logged reissue for which a letter was written, and the new address unless it is empty. */
   public record Replacement(
@@ -47,14 +53,20 @@ public record ReissueHistory(Path directory) {
 
   /** Returns the voters that have a history, in order. */
   public List<Integer> listRollIndexes() throws IOException {
+    return listFileNumbers("(\\d{1,8})\\.json");
+  }
+
+  /** Returns group 1 of each file name that matches {@code expression}, in ascending order. */
+  private List<Integer> listFileNumbers(String expression) throws IOException {
     if (Files.notExists(directory)) {
       return List.of();
     }
+    Pattern pattern = Pattern.compile(expression);
     try (Stream<Path> files = Files.list(directory)) {
       return files
-          .map(file -> String.valueOf(file.getFileName()))
-          .filter(name -> name.matches("\\d{1,8}\\.json"))
-          .map(name -> Integer.parseInt(name.replace(".json", "")))
+          .map(file -> pattern.matcher(String.valueOf(file.getFileName())))
+          .filter(Matcher::matches)
+          .map(name -> Integer.parseInt(name.group(1)))
           .sorted()
           .toList();
     }
@@ -78,7 +90,13 @@ public record ReissueHistory(Path directory) {
     return Files.notExists(file) ? Optional.empty() : Optional.of(file);
   }
 
-  public void recordPostponement(byte[] receiptText) throws IOException {
+  /** Returns the number of the latest recorded postponement. Release 0.2.0 stored none. */
+  public OptionalInt findRescheduleCount() throws IOException {
+    return listFileNumbers(MARKER_PREFIX + "(\\d{1,8})").stream().mapToInt(Integer::intValue).max();
+  }
+
+  public void recordPostponement(int rescheduleCount, byte[] receiptText) throws IOException {
+    writeFile(directory.resolve(MARKER_PREFIX + rescheduleCount), new byte[0]);
     writeFile(directory.resolve(POSTPONEMENT_FILE_NAME), receiptText);
   }
 

@@ -4,6 +4,7 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.OptionalInt;
 import org.jspecify.annotations.Nullable;
 import org.mixvote.administration.letters.LetterWriter;
 import org.mixvote.administration.letters.MailMergeFormat;
@@ -112,38 +113,56 @@ public final class LetterOptions {
   private Optional<PostponementReceipt> selectPostponement(
       Manifest manifest, ReissueHistory history, int rescheduleCount, OutputOptions output)
       throws IOException {
-    Optional<PostponementReceipt> stored = readStoredPostponement(manifest, history, output);
+    Optional<PostponementReceipt> stored = readStoredPostponement(manifest, history);
+    Optional<Path> damagedFile = history.findPostponementFile().filter(_ -> stored.isEmpty());
     int storedCount = stored.map(PostponementReceipt::getRescheduleCount).orElse(0);
+    int knownCount = Math.max(rescheduleCount, readRecordedCount(history, damagedFile));
     if (postponementFile == null) {
-      if (storedCount < rescheduleCount && format == Format.CSV) {
+      if (storedCount < knownCount && format == Format.CSV) {
         output.printProgress(
             "warning: the close was postponed; check the closing time in the mail merge's template");
-      } else if (storedCount < rescheduleCount) {
+      } else if (storedCount < knownCount) {
         throw new VerificationException(
             "postponement.missing",
             "the letter would state an outdated closing time; pass the receipt of postponement %s, from 'postpone submit', with --postponement"
-                .formatted(rescheduleCount));
+                .formatted(knownCount));
       }
       return stored;
     }
     PostponementReceipt given = PostponementReceipt.readFile(postponementFile, manifest);
-    if (given.isSuperseded(Math.max(storedCount, rescheduleCount))) {
+    if (given.isSuperseded(Math.max(storedCount, knownCount))) {
       throw new VerificationException(
           "postponement.superseded",
-          "a later postponement has replaced that of %s; use its receipt"
-              .formatted(postponementFile));
+          "a later postponement has replaced that of %s; use its receipt%s"
+              .formatted(
+                  postponementFile,
+                  damagedFile.map(file -> ". The stored copy " + file + " is damaged").orElse("")));
     }
     warnOfUnknownState(given.notes(), postponementFile, output);
     // Another copy of the stored receipt can lack its notes.
     if (given.getRescheduleCount() == storedCount && given.notes().closingOffset().isEmpty()) {
       return stored;
     }
-    history.recordPostponement(given.notes().formatFile(given.receipt(), manifest));
+    history.recordPostponement(
+        given.getRescheduleCount(), given.notes().formatFile(given.receipt(), manifest));
+    damagedFile.ifPresent(
+        file ->
+            output.printProgress(
+                "warning: %s is damaged, so %s replaces it".formatted(file, postponementFile)));
     return Optional.of(given);
   }
 
+  /** Where {@code history} has no number, the notes of its damaged receipt may still have it. */
+  private static int readRecordedCount(ReissueHistory history, Optional<Path> damagedFile)
+      throws IOException {
+    OptionalInt count = history.findRescheduleCount();
+    return count.isEmpty() && damagedFile.isPresent()
+        ? ReceiptNotes.read(damagedFile.get()).rescheduleCount()
+        : count.orElse(0);
+  }
+
   private Optional<PostponementReceipt> readStoredPostponement(
-      Manifest manifest, ReissueHistory history, OutputOptions output) throws IOException {
+      Manifest manifest, ReissueHistory history) throws IOException {
     Optional<Path> file = history.findPostponementFile();
     if (file.isEmpty()) {
       return Optional.empty();
@@ -156,8 +175,6 @@ public final class LetterOptions {
             file.get() + " is damaged; pass the latest postponement's receipt with --postponement",
             damage);
       }
-      output.printProgress(
-          "warning: %s is damaged, so %s replaces it".formatted(file.get(), postponementFile));
       return Optional.empty();
     }
   }
