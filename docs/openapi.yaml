@@ -125,6 +125,10 @@ paths:
       description: Idempotent.
       parameters:
         - $ref: "#/components/parameters/LogSize"
+        - name: wait
+          in: query
+          description: With false, a reschedule is answered with `postponement_pending` as soon as it is stored
+          schema: {type: boolean, default: true}
       requestBody:
         required: true
         description: An entry of at most 8,192 bytes
@@ -433,7 +437,7 @@ components:
       type: object
       required: [format_version, nonce, rehearsal, title, questions, opening_time, closing_time, revoting_allowed, revote_interval_ms, minimum_ballot_count, timeouts, replicas, mixers, registrars, replica_committee, mixer_committee, roll]
       properties:
-        format_version: {type: integer, enum: [1, 2]}
+        format_version: {type: integer, enum: [1, 2, 3]}
         nonce: {$ref: "#/components/schemas/Hash"}
         rehearsal: {type: boolean}
         title: {type: object, additionalProperties: {type: string}}

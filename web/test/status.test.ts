@@ -6,6 +6,7 @@ function createStatus(phase: Status["phase"], timeMs: number): Status {
   const status: Partial<Status> = {
     phase,
     board_time_ms: timeMs,
+    replica: { index: timeMs, availability: "ready", log_size: 0 },
     turnout: { voter_count: 0, history: [] },
     trustees: [],
     cascade: [],

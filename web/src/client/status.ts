@@ -154,14 +154,22 @@ export function getClaim(status: Status): string {
   ]);
 }
 
+/** Returns each replica's latest document, by ascending board time. Several URLs can reach one. */
+export function deduplicateStatuses(statuses: Status[]): Status[] {
+  const sorted = [...statuses].sort((first, second) => first.board_time_ms - second.board_time_ms);
+  const replicaIndexes = sorted.map(({ replica }) => replica.index);
+  return sorted.filter(({ replica }, index) => replicaIndexes.lastIndexOf(replica.index) === index);
+}
+
 /**
  * Returns the median document, by board time, of the largest group with one claim. A group needs
- * `minimumCount` documents, so that f replicas cannot announce a result.
+ * `minimumCount` replicas, so that f of them cannot announce a result.
  */
 export function selectStatus(statuses: Status[], minimumCount: number): Status | undefined {
   const claims = statuses.map(getClaim);
-  const groups = claims.map((claim) => statuses.filter((_, index) => claims[index] === claim));
+  const groups = claims.map((claim) =>
+    deduplicateStatuses(statuses.filter((_, index) => claims[index] === claim)),
+  );
   const [group = []] = groups.sort((first, second) => second.length - first.length);
-  group.sort((first, second) => first.board_time_ms - second.board_time_ms);
   return group.length >= minimumCount ? group[Math.floor((group.length - 1) / 2)] : undefined;
 }

@@ -99,6 +99,11 @@ class OutageCommandTest {
         .hasSameBinaryContentAs(directory.resolve("postponement"));
     runBoardCommand(submission + " --timeout 1")
         .assertFailure(1, "pending at 1 of 4 replicas, so the others can still close the polls");
+    String aliases =
+        "http://127.0.0.1:%1$s,http://127.0.0.1:%1$s/,http://localhost:%1$s"
+            .formatted(addresses.getPublicUrls().getFirst().getPort());
+    runBoardCommand(submission + " --timeout 1 --replica " + aliases)
+        .assertFailure(1, "pending at 1 of 4 replicas");
     stopNodes();
 
     startReplicas(REPLICA_COUNT, TestElection.CLOSING_TIME.plusMinutes(2));

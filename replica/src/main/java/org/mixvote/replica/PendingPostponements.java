@@ -29,6 +29,7 @@ import org.mixvote.election.state.rejection.RejectedEntryException;
 import org.mixvote.election.state.time.Schedule;
 import org.mixvote.replica.admission.EntryAdmission;
 import org.mixvote.transport.http.HttpStatusException;
+import org.mixvote.transport.http.Request;
 import org.mixvote.transport.http.RouteHandler;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -91,16 +92,20 @@ public final class PendingPostponements implements AutoCloseable {
   /**
    * Stores each valid postponement before {@code handler}, which needs a running board, gets it.
    */
-  RouteHandler decorateHandler(RouteHandler handler) {
+  RouteHandler decorateHandler(RouteHandler handler, int replicaIndex) {
     RouteHandler storingHandler =
         RouteHandler.startOn(
             executor,
             request -> {
-              if (storeEntry(request.getBody()) && !board.isReady()) {
+              Optional<RescheduleEntry> entry = verifyEntry(request.getBody());
+              if (entry.isPresent()
+                  && storeEntry(entry.get(), request.getBody())
+                  && (!board.isReady() || skipsReceipt(request, entry.get()))) {
                 throw new HttpStatusException(
                     503,
                     "postponement_pending",
-                    "the board is down; this replica submits the postponement when it returns");
+                    "this replica has stored the postponement, and submits it while the board runs",
+                    Map.of("replica_index", Integer.toString(replicaIndex)));
               }
               return handler.handle(request);
             });
@@ -124,10 +129,15 @@ public final class PendingPostponements implements AutoCloseable {
     }
   }
 
-  /** Returns whether the postponement in {@code bytes} is now pending and on disk. */
-  private boolean storeEntry(byte[] bytes) {
-    RescheduleEntry entry = verifyEntry(bytes).orElse(null);
-    if (entry == null || !addEntry(entry)) {
+  /** An entry that awaits its predecessor gets the running board's refusal in any case. */
+  private boolean skipsReceipt(Request request, RescheduleEntry entry) {
+    return request.getQueryParameter("wait").equals(Optional.of("false"))
+        && !awaitsPredecessor(entry.reschedule().sequenceNumber());
+  }
+
+  /** Returns whether {@code entry}, encoded in {@code bytes}, is now pending and on disk. */
+  private boolean storeEntry(RescheduleEntry entry, byte[] bytes) {
+    if (!addEntry(entry)) {
       return false;
     }
     if (!entry.reschedule().equals(storedReschedules.get(getFile(entry)))) {

@@ -212,7 +212,10 @@ public final class Replica implements AutoCloseable {
     addRoutes(api, data, state);
     PendingPostponements postponements = PendingPostponements.start(directory, board, state);
     resources.addResource(postponements);
-    api.getPublicRouter().decorateHandlers("/v1/entries", postponements::decorateHandler);
+    api.getPublicRouter()
+        .decorateHandlers(
+            "/v1/entries",
+            handler -> postponements.decorateHandler(handler, configuration.getReplicaIndex()));
     data.getRelay().addRoutes(api.getNodeRouter(), decorator.trustee().relay());
     MixerExtensions extensions = HeartbeatRoute.addRoute(api.getNodeRouter(), manifest);
     decorator.nodeRoutes().accept(api.getNodeRouter());

@@ -30,6 +30,7 @@ import org.mixvote.common.Hash;
 import org.mixvote.crypto.ballot.BallotDraft;
 import org.mixvote.election.entry.BallotEntry;
 import org.mixvote.election.entry.Reschedule;
+import org.mixvote.election.manifest.RuleSettings;
 import org.mixvote.election.testing.TestElection;
 import org.mixvote.replica.page.VotingPage;
 import org.mixvote.tlog.merkle.MerkleHash;
@@ -134,6 +135,18 @@ class OpenApiTest {
             "getPageConfiguration")) {
       get(operationId, 200);
     }
+    TestElection defaultElection =
+        new TestElection(
+            4,
+            1,
+            1,
+            builder ->
+                builder.setRuleSettings(RuleSettings.createDefault(TestElection.OPENING_TIME)));
+    contract.validateResponse(
+        "getManifest",
+        200,
+        Map.of("content-type", "application/json"),
+        defaultElection.getManifest().toBytes());
     get("getTile", 200, "entries/000.p/1");
     get("getTile", 400, "entries/0");
     get("getTile", 404, "0/x001/000");

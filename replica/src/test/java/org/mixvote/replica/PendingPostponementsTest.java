@@ -68,6 +68,26 @@ class PendingPostponementsTest {
   }
 
   @Test
+  void readyReplicaReportsAStoredPostponementToARequestThatDoesNotWait() throws Exception {
+    try (LocalElection local = new LocalElection(directory, 1, 1)) {
+      local.startReplica(0);
+      HttpEndpoint endpoint = local.openEndpoint(0);
+      while (!fetchStatus(endpoint).replica().availability().equals("ready")) {
+        Thread.sleep(50);
+      }
+      byte[] entry = signPostponement(local, 0);
+      assertThat(
+              getError(
+                  endpoint.post(
+                      "/v1/entries?wait=false", entry, Receipt.MAXIMUM_BYTE_COUNT, TIMEOUT)))
+          .isEqualTo("503 postponement_pending");
+      while (fetchStatus(endpoint).rescheduleCount() == 0) {
+        Thread.sleep(50);
+      }
+    }
+  }
+
+  @Test
   @EnabledOnOs(OS.LINUX)
   void postponementThatIsUnreadableAtTheStartIsReadAgain() throws Exception {
     try (LocalElection local = new LocalElection(directory, 1, 1)) {

@@ -135,12 +135,12 @@ public final class ProposalClient implements AutoCloseable {
       if (holderCount < requiredCount) {
         throw new VerificationException(
             "postponement.pending",
-            "the board is down. The postponement is pending at %s of %s replicas, so the others can still close the polls without it. Repeat this command until it is pending at %s, or has a receipt"
+            "the board is down or slow. The postponement is pending at %s of %s replicas, so the others can still close the polls without it. Repeat this command until it is pending at %s, or has a receipt"
                 .formatted(holderCount, manifest.getReplicas().size(), requiredCount));
       }
       throw new VerificationException(
           "postponement.pending",
-          "the board is down. The postponement is pending at %s of %s replicas, and takes effect if the board returns before the %s closing time. Repeat this command then, for the receipt"
+          "the board is down or slow. The postponement is pending at %s of %s replicas, and takes effect if the board returns before the %s closing time. Repeat this command then, for the receipt"
               .formatted(
                   holderCount,
                   manifest.getReplicas().size(),
@@ -150,22 +150,28 @@ public final class ProposalClient implements AutoCloseable {
 
   /** Offers {@code postponement} to every replica, and counts those that keep it pending. */
   private long countHolders(byte[] postponement) {
-    List<CompletableFuture<Boolean>> replies =
+    List<CompletableFuture<Optional<String>>> replies =
         endpoints.stream()
             .map(
                 endpoint ->
                     endpoint
                         .post(
-                            "/v1/entries", postponement, Receipt.MAXIMUM_BYTE_COUNT, PROBE_TIMEOUT)
-                        .handle((_, failure) -> isPending(failure)))
+                            "/v1/entries?wait=false",
+                            postponement,
+                            Receipt.MAXIMUM_BYTE_COUNT,
+                            PROBE_TIMEOUT)
+                        .handle((_, failure) -> findHolderId(endpoint, failure)))
             .toList();
-    return replies.stream().filter(CompletableFuture::join).count();
+    return replies.stream().flatMap(reply -> reply.join().stream()).distinct().count();
   }
 
-  private static boolean isPending(@Nullable Throwable failure) {
+  /** Several URLs can reach one replica. Only one of release 0.2.0 does not state its index. */
+  private static Optional<String> findHolderId(HttpEndpoint endpoint, @Nullable Throwable failure) {
     return failure != null
-        && Futures.unwrap(failure) instanceof HttpStatusException status
-        && status.getErrorCode().equals("postponement_pending");
+            && Futures.unwrap(failure) instanceof HttpStatusException status
+            && status.getErrorCode().equals("postponement_pending")
+        ? Optional.of(status.getDetail("replica_index").orElse(endpoint.getBaseUrl().toString()))
+        : Optional.empty();
   }
 
   @Override
