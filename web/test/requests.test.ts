@@ -154,6 +154,28 @@ test("f replicas can neither announce nor conceal a phase or an outage", async (
   assert.equal((await pollStatus()).status?.phase, "mixing");
 });
 
+test("one replica behind f + 1 URLs confirms no status", async (context) => {
+  const { mock, pollStatus } = startNetwork(context);
+  mock.alterStatus = (status) =>
+    status.replica.index < 3
+      ? {
+          ...status,
+          phase: "suspended",
+          replica: { ...status.replica, index: 0, availability: "no_recent_tick" },
+        }
+      : status;
+  const { status, condition } = await pollStatus();
+  assert.deepEqual([status?.phase, condition], ["voting", "live"]);
+});
+
+test("a watcher distinguishes error responses from a lost connection", async (context) => {
+  let behavior: ReturnType<Behavior> = "overloaded";
+  const { pollStatus } = startNetwork(context, () => behavior);
+  assert.equal((await pollStatus()).isConnected, true);
+  behavior = Infinity;
+  assert.equal((await pollStatus()).isConnected, false);
+});
+
 test("a watcher that starts during an outage recovers, and its turnout never decreases", async (context) => {
   const { mock, pollStatus } = startNetwork(context);
   mock.castBallot(1);

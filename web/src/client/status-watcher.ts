@@ -1,6 +1,13 @@
 /** Follows the election through one replica, and asks others only to confirm a change. */
 import type { Board } from "./board";
-import { decodeStatus, getClaim, isAvailable, selectStatus, type Status } from "./status";
+import {
+  decodeStatus,
+  deduplicateStatuses,
+  getClaim,
+  isAvailable,
+  selectStatus,
+  type Status,
+} from "./status";
 
 const STATUS_TIMEOUT_MS = 8000;
 /** A status whose board time has not advanced for this long is confirmed again. */
@@ -11,11 +18,13 @@ export interface StatusView {
   status?: Status;
   /**
    * "interrupted": replicas respond, but the board is not running. "unconfirmed": too few agree.
-   * "disconnected": none responds, which says nothing about the election.
+   * "disconnected": none sends a status, which says nothing about the election.
    */
   condition: "live" | "interrupted" | "unconfirmed" | "disconnected";
   /** A replica that has just sent `status`. */
   sourceUrl?: string;
+  /** A server has just responded, if only with an error, so the device's connection works. */
+  isConnected?: boolean;
 }
 
 /** Asks `parallelism` replicas, and more until `isSufficient` holds or the timeout passes. */
@@ -49,6 +58,12 @@ export class StatusWatcher {
   constructor(private readonly board: Board) {}
 
   async refreshView(): Promise<StatusView> {
+    const startTimeMs = Date.now();
+    const view = await this.fetchView();
+    return { ...view, isConnected: this.board.replicas.lastResponseTimeMs >= startTimeMs };
+  }
+
+  private async fetchView(): Promise<StatusView> {
     if (!this.view.status) return this.confirmView();
     const [answer] = await collectStatuses(this.board, 1, () => true);
     if (!answer) return (this.view = { status: this.view.status, condition: "disconnected" });
@@ -111,7 +126,7 @@ export class StatusWatcher {
         replicas.demoteReplica(url);
     }
     // An honest replica has reached the (f + 1)th latest board time.
-    const boardTimeMs = statuses
+    const boardTimeMs = deduplicateStatuses(statuses)
       .map((other) => other.board_time_ms)
       .sort((first, second) => second - first)[election.weakQuorumSize - 1]!;
     if (!live || boardTimeMs > this.confirmation.boardTimeMs) this.progressTimeMs = Date.now();

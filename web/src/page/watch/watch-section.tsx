@@ -38,6 +38,8 @@ function describeView(view: StatusView | undefined, isPaused: boolean): [Message
   if (isPaused) return ["watch.paused", "watch.paused.text"];
   const { status, condition } = view;
   if (condition === "live") return [`phase.${status!.phase}`];
+  if (condition === "disconnected" && view.isConnected)
+    return ["watch.unconfirmed", explainFailure(true)];
   if (condition === "disconnected") return ["watch.disconnected", explainFailure(false)];
   if (condition === "unconfirmed") return ["watch.unconfirmed", "watch.stale"];
   if (status && hasClosed(status)) return ["interrupted.count", "interrupted.count.text"];
