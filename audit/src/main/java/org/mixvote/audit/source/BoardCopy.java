@@ -20,6 +20,11 @@ public interface BoardCopy {
   /** Returns the content at {@code path}, or throws an exception that names its location. */
   byte[] readBytes(String path, int maximumByteCount) throws IOException;
 
+  /** Tells whether this copy omits the blobs by design. */
+  default boolean isLogOnly() {
+    return false;
+  }
+
   /** Releases the connections or files of this copy. */
   default void close() {}
 

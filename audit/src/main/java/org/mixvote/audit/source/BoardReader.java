@@ -4,6 +4,7 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.Predicate;
 import org.mixvote.common.Hash;
 import org.mixvote.election.manifest.Manifest;
 import org.mixvote.election.manifest.Roll;
@@ -67,8 +68,23 @@ public abstract class BoardReader implements BlobReader {
    * @throws ForkException if the checkpoints of two copies conflict
    */
   public final LogSelection selectLog(LogIdentity identity) throws IOException {
+    return selectLog(identity, _ -> false);
+  }
+
+  private LogSelection selectLog(LogIdentity identity, Predicate<BoardCopy> needsBlobCheck)
+      throws IOException {
     CheckpointVerifier verifier = new CheckpointVerifier(identity);
-    return LogSelection.select(this, callAllCopies(copy -> readCheckpoint(copy, verifier)));
+    return LogSelection.select(
+        this,
+        callAllCopies(
+            copy ->
+                new LogSelection.Candidate(
+                    readCheckpoint(copy, verifier), needsBlobCheck.test(copy))));
+  }
+
+  /** Like {@link #selectLog}, but skips a log-only copy that adds a blob which no copy has. */
+  public final LogSelection selectLogWithBlobs(LogIdentity identity) throws IOException {
+    return selectLog(identity, BoardCopy::isLogOnly);
   }
 
   public final BlobDescriptor readDescriptor(BlobReference reference) throws IOException {

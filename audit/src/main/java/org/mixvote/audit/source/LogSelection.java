@@ -11,6 +11,8 @@ import org.mixvote.election.entry.AccusationMessage;
 import org.mixvote.election.entry.BallotEntry;
 import org.mixvote.election.entry.ElectionEntry;
 import org.mixvote.election.entry.TrusteeEntry;
+import org.mixvote.election.entry.TrusteeMessage;
+import org.mixvote.tlog.blob.Blob;
 import org.mixvote.tlog.blob.StoredBlob;
 import org.mixvote.tlog.checkpoint.CertifiedCheckpoint;
 import org.mixvote.tlog.checkpoint.ForkException;
@@ -21,12 +23,22 @@ import org.mixvote.tlog.tile.Tile;
  * The log to read among the checkpoints of several copies. Complete copies of one election end at
  * different checkpoints, so an incomplete copy may have the largest one.
  *
- * @param warnings one for each copy without a valid checkpoint, and each larger checkpoint not used
+ * @param warnings name each copy without a valid checkpoint, and each larger checkpoint not used
  */
 public record LogSelection(TiledLog log, List<String> warnings) {
-  static LogSelection select(
-      BoardReader source, BoardReader.Responses<CertifiedCheckpoint> responses) throws IOException {
-    NavigableMap<Long, CertifiedCheckpoint> checkpoints = indexBySize(responses.values());
+  /** One copy's checkpoint, and whether the blobs that it adds must be read before it is used. */
+  record Candidate(CertifiedCheckpoint checkpoint, boolean needsBlobCheck) {}
+
+  static LogSelection select(BoardReader source, BoardReader.Responses<Candidate> responses)
+      throws IOException {
+    NavigableMap<Long, CertifiedCheckpoint> checkpoints =
+        indexBySize(responses.values().stream().map(Candidate::checkpoint).toList());
+    long blobCheckIndex =
+        responses.values().stream()
+            .filter(candidate -> !candidate.needsBlobCheck())
+            .mapToLong(candidate -> candidate.checkpoint().getSize())
+            .max()
+            .orElse(Long.MAX_VALUE);
     List<String> warnings = new ArrayList<>();
     responses
         .failures()
@@ -41,6 +53,9 @@ public record LogSelection(TiledLog log, List<String> warnings) {
         if (!checkpoints.isEmpty()) {
           readTail(source, log, checkpoints.firstKey());
         }
+        if (newest.getSize() > blobCheckIndex) {
+          log.scanEntries(blobCheckIndex, entries -> requireBlobs(source, entries));
+        }
         return new LogSelection(log, List.copyOf(warnings));
       } catch (IOException failure) {
         if (checkpoints.isEmpty() || failure instanceof InterruptedIOException) {
@@ -49,6 +64,11 @@ public record LogSelection(TiledLog log, List<String> warnings) {
         warnings.add(
             "the checkpoint of %s entries with the root %s is not used, because no source has its files: %s"
                 .formatted(newest.getSize(), newest.getRoot(), failure.getMessage()));
+        if (newest.getSize() > blobCheckIndex) {
+          warnings.add(
+              "keep the log-only backup of %s entries: the archive lacks its last ones"
+                  .formatted(newest.getSize()));
+        }
       }
     }
   }
@@ -88,19 +108,31 @@ public record LogSelection(TiledLog log, List<String> warnings) {
         if (BallotEntry.isBallot(entry)) {
           return;
         }
-        for (StoredBlob blob : listAccusationBlobs(entry)) {
+        for (StoredBlob blob : listBlobs(entry, AccusationMessage.class)) {
           source.retainBlob(blob.reference());
         }
       }
     }
   }
 
-  private static List<StoredBlob> listAccusationBlobs(byte[] entry) {
+  private static void requireBlobs(BoardReader source, List<byte[]> entries) throws IOException {
+    for (byte[] entry : entries) {
+      for (StoredBlob stored : listBlobs(entry, TrusteeMessage.class)) {
+        Blob blob = source.openBlob(stored.reference());
+        for (int index = 0; index < stored.reference().getChunkCount(); index++) {
+          var _ = blob.readChunk(index);
+        }
+      }
+    }
+  }
+
+  private static List<StoredBlob> listBlobs(byte[] entry, Class<? extends TrusteeMessage> type) {
     try {
       return LogEntries.getType(entry) >= LogEntries.FIRST_APPLICATION_TYPE
+              && !BallotEntry.isBallot(entry)
               && ElectionEntry.fromEntry(entry) instanceof TrusteeEntry trusteeEntry
-              && trusteeEntry.message() instanceof AccusationMessage accusation
-          ? accusation.getBlobs()
+              && type.isInstance(trusteeEntry.message())
+          ? trusteeEntry.message().getBlobs()
           : List.of();
     } catch (MalformedDataException _) {
       // The replay of the log names this entry.

@@ -114,7 +114,7 @@ public final class ArchiveWriter {
   private CertifiedCheckpoint writeBoard(Manifest manifest) throws IOException {
     LogIdentity identity = manifest.getLogIdentity();
     DurableFiles.deleteTemporaryFiles(directory.resolve(BoardPaths.CHECKPOINT));
-    LogSelection selection = source.selectLog(identity);
+    LogSelection selection = source.selectLogWithBlobs(identity);
     selection.warnings().forEach(listener::reportWarning);
     TiledLog log = selection.log();
     long logSize = log.getCheckpoint().getSize();

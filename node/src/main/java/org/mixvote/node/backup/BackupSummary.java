@@ -6,6 +6,8 @@ import java.nio.file.Path;
 import java.time.Instant;
 import org.jspecify.annotations.Nullable;
 import org.mixvote.common.DurableFiles;
+import org.mixvote.common.MalformedDataException;
+import org.mixvote.election.json.DocumentFiles;
 import org.mixvote.election.json.Json;
 import org.mixvote.election.participant.Role;
 
@@ -31,6 +33,17 @@ public record BackupSummary(
 
   public BackupSummary {
     Json.requireFormatVersion(formatVersion, FORMAT_VERSION);
+  }
+
+  /** Tells whether {@code directory} has the readable summary of a backup without blobs. */
+  public static boolean isLogOnlyBackup(Path directory) {
+    try {
+      return !DocumentFiles.readJson(
+              directory.resolve(FILE_NAME), BackupSummary.class, "a backup's summary")
+          .includesBlobs();
+    } catch (IOException | MalformedDataException _) {
+      return false;
+    }
   }
 
   /** Creates {@code directory}, and refuses to fill its disk, which a running node may share. */

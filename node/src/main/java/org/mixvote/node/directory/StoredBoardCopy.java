@@ -9,6 +9,7 @@ import org.mixvote.audit.source.BoardCopy;
 import org.mixvote.audit.source.DirectoryCopy;
 import org.mixvote.board.storage.ReadOnlyLog;
 import org.mixvote.election.manifest.Manifest;
+import org.mixvote.node.backup.BackupSummary;
 import org.mixvote.replica.Replica;
 import org.mixvote.tlog.BoardPaths;
 import org.mixvote.tlog.checkpoint.CertifiedCheckpoint;
@@ -77,6 +78,11 @@ public final class StoredBoardCopy implements BoardCopy {
       case BoardPaths.CHECKPOINT -> requireCheckpoint().toNote(manifest.getLogIdentity());
       default -> readTile(path);
     };
+  }
+
+  @Override
+  public boolean isLogOnly() {
+    return BackupSummary.isLogOnlyBackup(directory);
   }
 
   @Override
