@@ -5,14 +5,17 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.mixvote.common.Directories;
 import org.mixvote.common.Hash;
+import org.mixvote.rehearsal.cluster.JavaCommand;
 
 class AuditorCommandsTest {
   private ReleaseFixture fixture;
@@ -87,6 +90,54 @@ class AuditorCommandsTest {
         fixture.resolvePath("public/manifest.json"),
         fixture.resolvePath("replica-1/data/manifest.json"));
     fixture.runCommand(command).assertSuccess();
+  }
+
+  @Test
+  @Timeout(120)
+  void dataDirectoryIsReadWithoutAUsableTemporaryDirectory() throws Exception {
+    List<String> javaOptions =
+        List.of(
+            "-Xmx256m",
+            "-Djava.io.tmpdir=" + fixture.resolvePath("absent"),
+            "-Duser.home=" + fixture.root());
+    List<String> command = new ArrayList<>(JavaCommand.buildCommand(javaOptions, Main.class));
+    command.addAll(
+        List.of(
+            "archive",
+            fixture.resolvePath("replica-1/data").toString(),
+            "--output-directory=" + fixture.resolvePath("copy"),
+            "--election-id=" + fixture.readManifest().getElectionId()));
+    Process process = new ProcessBuilder(command).redirectErrorStream(true).start();
+    String output = process.inputReader().readAllAsString();
+    assertThat(process.waitFor()).as(output).isZero();
+  }
+
+  @Test
+  void logOnlyBackupIsArchivedOnlyIfAnotherSourceHasItsBlobs() throws IOException {
+    fixture
+        .runCommand("backup --log-only --data-directory ./replica-1/data --output-directory ./log")
+        .assertSuccess();
+    long shorterSize =
+        archiveSources("./replica-1/voting-data", "full").parseJson().required("log_size").asLong();
+    CommandResult fallback = archiveSources("./log ./replica-1/voting-data", "fallback");
+    assertThat(fallback.assertSuccess().parseJson().required("log_size").asLong())
+        .isEqualTo(shorterSize);
+    assertThat(fallback.errors()).contains("is not used, because no source has its files");
+    archiveSources("./log", "alone").assertFailure(1, "missing");
+
+    Path blobDirectory = fixture.resolvePath("replica-1/voting-data/blobs");
+    Directories.deleteDirectory(blobDirectory);
+    Files.move(fixture.resolvePath("replica-1/data/blobs"), blobDirectory);
+    CommandResult update = archiveSources("./log ./replica-1/voting-data", "fallback");
+    assertThat(update.assertSuccess().parseJson().required("log_size").asLong())
+        .isGreaterThan(shorterSize);
+  }
+
+  private CommandResult archiveSources(String sources, String outputName) {
+    return fixture.runCommand(
+        "archive --json --output-directory ./"
+            + outputName
+            + boardOptions.replace("./auditor/archive", sources));
   }
 
   @Test

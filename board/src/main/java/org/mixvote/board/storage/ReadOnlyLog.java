@@ -4,6 +4,8 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
 import org.mixvote.common.Hash;
@@ -27,7 +29,7 @@ public final class ReadOnlyLog implements LogReader, AutoCloseable {
   }
 
   public static ReadOnlyLog open(Path boardDirectory) throws IOException {
-    BoardDirectory.loadNativeLibrary(Files.createTempDirectory("mixvote-rocksdb"));
+    loadNativeLibrary();
     try {
       Database database = Database.openForSalvage(BoardDirectory.getDatabasePath(boardDirectory));
       try {
@@ -39,6 +41,23 @@ public final class ReadOnlyLog implements LogReader, AutoCloseable {
     } catch (UncheckedIOException exception) {
       throw new IOException(boardDirectory + ": " + exception.getMessage(), exception);
     }
+  }
+
+  /** Hardened hosts mount the temporary directory {@code noexec}. */
+  private static void loadNativeLibrary() throws IOException {
+    List<String> failures = new ArrayList<>();
+    for (String property : List.of("java.io.tmpdir", "user.home", "user.dir")) {
+      try {
+        BoardDirectory.loadNativeLibrary(
+            Files.createTempDirectory(Path.of(System.getProperty(property)), "mixvote-rocksdb"));
+        return;
+      } catch (IOException failure) {
+        failures.add(String.valueOf(failure.getMessage()));
+      }
+    }
+    throw new IOException(
+        "the temporary, home or working directory must be writable and allow execution: "
+            + String.join("; ", failures));
   }
 
   @Override
