@@ -7,19 +7,21 @@ import { MockBoard } from "./mock/board";
 const board = new MockBoard();
 const receipt = Array.from({ length: 12 }, () => board.castBallot(1)).at(-1)!;
 
+function encodeQuotedPrintable(text: string): string {
+  return text
+    .replaceAll("=", "=3D")
+    .replaceAll("—", "=E2=80=94")
+    .replace(/(?:=..|[^=\n]){50}/g, "$&=\n")
+    .replaceAll("\n", "\r\n");
+}
+
 test("a receipt survives editors and mail programs", () => {
   const files = [
     Buffer.from(`\ufeff${receipt}`, "utf16le"),
     Buffer.from(`\ufeff${receipt}`, "utf16le").swap16(),
     Buffer.from(receipt.replaceAll("—", "\x97"), "latin1"),
     Buffer.from(receipt.replace(/.{72}/g, "$&\n").replaceAll("\n", " \r\n> ")),
-    Buffer.from(
-      receipt
-        .replaceAll("=", "=3D")
-        .replaceAll("—", "=E2=80=94")
-        .replace(/(?:=..|[^=\n]){50}/g, "$&=\n")
-        .replaceAll("\n", "\r\n"),
-    ),
+    Buffer.from(encodeQuotedPrintable(receipt)),
     Buffer.from(`https://example.org/?a=3D\n${receipt}`),
     Buffer.from(receipt.repeat(2)),
     Buffer.from(`${receipt}<pre>${receipt.replaceAll("=", "=3D").replace(/.{50}/g, "$&=\n")}`),
@@ -33,6 +35,7 @@ test("a picture, a damaged receipt and another election's get different messages
   const textsByKey = {
     "check.invalidFile": "\x89PNG",
     "check.damagedFile": receipt.replace("index 12", "index 11"),
+    "check.severalReceipts": receipt + board.castBallot(4),
     "check.otherElection": new MockBoard(7).castBallot(1),
   };
   for (const [key, text] of Object.entries(textsByKey))
@@ -44,4 +47,27 @@ test("a file with the receipts of two ballots is refused", () => {
     () => decodeReceiptFile(Buffer.from(receipt + board.castBallot(2))),
     /more than one receipt/,
   );
+});
+
+test("a second receipt in another encoding is refused", () => {
+  const other = encodeQuotedPrintable(board.castBallot(3));
+  for (const text of [receipt + other, other + receipt])
+    assert.throws(() => decodeReceiptFile(Buffer.from(text)), /more than one receipt/);
+});
+
+test("a truncated copy of a receipt is ignored", () => {
+  for (let length = 0; length < receipt.length; length++) {
+    const preview = `${receipt.slice(0, length)}...\n`;
+    for (const text of [
+      preview + receipt,
+      receipt + preview,
+      preview + encodeQuotedPrintable(receipt),
+    ])
+      assert.equal(decodeReceiptFile(Buffer.from(text)), receipt, `length ${length}`);
+  }
+});
+
+test("receipts of one ballot under two checkpoints are not mixed", () => {
+  const text = receipt + board.appendTick(12);
+  assert.equal(readReceiptFile(board.election, Buffer.from(text)).text, receipt);
 });

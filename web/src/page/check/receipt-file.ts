@@ -15,6 +15,8 @@ export function readReceiptFile(election: Election, bytes: Uint8Array): Receipt 
   } catch (error) {
     if (error instanceof VerificationError && error.check === "checkpoint.origin")
       throw new Problem("check.otherElection", "file");
+    if (error instanceof VerificationError && error.check === "receipt.count")
+      throw new Problem("check.severalReceipts", "file");
     throw new Problem(
       text.includes("tlog-proof") ? "check.damagedFile" : "check.invalidFile",
       "file",

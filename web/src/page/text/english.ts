@@ -140,6 +140,7 @@ export const ENGLISH = {
     "Find out whether your ballot is saved, replaced or counted. You do not need your voting codes.",
   "check.file": "Or use the receipt file",
   "check.submit": "Check",
+  "check.severalReceipts": "This file has more than one receipt. Choose a file with only one.",
   "check.invalidFile":
     "This file is not a receipt. Choose the text file that you downloaded, or enter the tracking code.",
   "check.absent":

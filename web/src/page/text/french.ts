@@ -141,6 +141,8 @@ export const FRENCH: typeof ENGLISH = {
     "Découvrez si votre bulletin est enregistré, remplacé ou compté. Vos codes de vote ne sont pas nécessaires.",
   "check.file": "Ou utilisez le fichier du reçu",
   "check.submit": "Vérifier",
+  "check.severalReceipts":
+    "Ce fichier contient plusieurs reçus. Choisissez un fichier avec un seul reçu.",
   "check.invalidFile":
     "Ce fichier n’est pas un reçu. Choisissez le fichier texte téléchargé ou saisissez le code de suivi.",
   "check.absent":

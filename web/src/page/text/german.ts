@@ -143,6 +143,8 @@ export const GERMAN: typeof ENGLISH = {
     "Erfahren Sie, ob Ihre Stimme gespeichert, ersetzt oder gezählt ist. Ihre geheimen Codes brauchen Sie dafür nicht.",
   "check.file": "Oder die Belegdatei verwenden",
   "check.submit": "Prüfen",
+  "check.severalReceipts":
+    "Diese Datei enthält mehrere Belege. Wählen Sie eine Datei mit nur einem Beleg.",
   "check.invalidFile":
     "Diese Datei ist kein Beleg. Wählen Sie die heruntergeladene Textdatei oder geben Sie den Prüfcode ein.",
   "check.absent":

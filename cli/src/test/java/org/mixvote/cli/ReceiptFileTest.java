@@ -10,12 +10,14 @@ import java.nio.charset.Charset;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Base64;
+import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.mixvote.administration.proposal.ProposalFiles;
 import org.mixvote.common.VerificationException;
 import org.mixvote.election.manifest.Manifest;
@@ -58,6 +60,37 @@ class ReceiptFileTest {
   @MethodSource
   void restoresWhatMailAndEditorsChange(byte[] content) throws IOException {
     assertThat(readReceipt(content)).isEqualTo(receipt);
+  }
+
+  @Test
+  void ignoresATruncatedCopy() throws IOException {
+    for (int length = 0; length < receipt.length(); length += 13) {
+      String preview = receipt.substring(0, length) + "...\n";
+      for (String text :
+          List.of(preview + receipt, receipt + preview, preview + encodeQuotedPrintable(receipt))) {
+        assertThat(readReceipt(text.getBytes(UTF_8))).as("length %s", length).isEqualTo(receipt);
+      }
+    }
+  }
+
+  @Test
+  void refusesASecondReceiptInAnotherEncoding() {
+    String other = encodeQuotedPrintable(receipt.replace("index 119", "index 118"));
+    for (String text : List.of(receipt + other, other + receipt)) {
+      assertThatThrownBy(() -> readReceipt(text.getBytes(UTF_8)))
+          .hasMessageContaining("more than one receipt");
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {"https://vote.example/#page=check&track", "vote.example/#tracking=0000-00"})
+  void truncatedLinkIsNotReportedAsAMissingFile(String link) {
+    new ReleaseFixture(directory)
+        .runCommand(
+            "receipt check %s --archive ./auditor/archive --election-id %s"
+                .formatted(link, manifest.getElectionId()))
+        .assertFailure(1, "has no complete tracking code");
   }
 
   @Test

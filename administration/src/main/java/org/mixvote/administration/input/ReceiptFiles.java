@@ -5,10 +5,11 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.Comparator;
 import java.util.HexFormat;
+import java.util.List;
 import java.util.Optional;
 import java.util.function.Function;
-import java.util.regex.MatchResult;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
@@ -33,6 +34,9 @@ public final class ReceiptFiles {
   private static final Pattern QUOTED_PRINTABLE_ESCAPE =
       Pattern.compile("=(?:(\\p{XDigit}{2})|[ \\t]*\\R)");
 
+  /** One occurrence of a receipt in a file, which may end before its last signatures. */
+  private record Copy(String entryId, int signatureCount, String text) {}
+
   private ReceiptFiles() {}
 
   /** Passes the canonical text to {@code parser}. {@code kind} names the file in errors. */
@@ -41,62 +45,60 @@ public final class ReceiptFiles {
     return DocumentFiles.readDocument(file, kind, bytes -> parser.apply(restoreText(bytes)));
   }
 
+  /** A mail can repeat the receipt in a preview, a quotation or a part with another encoding. */
   private static byte[] restoreText(byte[] bytes) {
     String content = new String(bytes, ISO_8859_1);
-    String symbols =
+    List<String> segments =
         Stream.of(content, decodeQuotedPrintable(content))
             .map(text -> IGNORED_CHARACTERS.matcher(text).replaceAll(""))
-            .filter(candidate -> matchFields(candidate).isPresent())
-            .findFirst()
-            .orElseThrow(
-                () ->
-                    new MalformedDataException(
-                        IGNORED_CHARACTERS.matcher(content).replaceAll("").contains(START)
-                            ? "a part of the receipt is missing or altered"
-                            : "has no line \"c2sp.org/tlog-proof@v1\"; if it is a saved mail, save its attachment or text instead"));
-    MatchResult fields = matchFields(symbols).orElseThrow();
-    // A mail can repeat the receipt, in a quotation or, possibly unreadable, in its HTML part.
-    if (Stream.of(symbols.split(START, -1))
-        .skip(1)
-        .map(FIELDS::matcher)
-        .filter(Matcher::lookingAt)
-        .anyMatch(
-            other ->
-                Stream.of("origin", "index")
-                    .anyMatch(name -> !other.group(name).equals(fields.group(name))))) {
+            .flatMap(symbols -> Stream.of(symbols.split(START, -1)).skip(1))
+            .toList();
+    List<Copy> copies = segments.stream().flatMap(segment -> parseCopy(segment).stream()).toList();
+    if (copies.isEmpty()) {
+      throw new MalformedDataException(
+          segments.isEmpty()
+              ? "has no line \"c2sp.org/tlog-proof@v1\"; if it is a saved mail, save its attachment or text instead"
+              : "a part of the receipt is missing or altered");
+    }
+    if (copies.stream().map(Copy::entryId).distinct().count() > 1) {
       throw new MalformedDataException("has more than one receipt");
     }
-    StringBuilder text =
-        new StringBuilder(
-            "c2sp.org/tlog-proof@v1\nextra %s\nindex %s\n%s\n%s\n%s\n%s\n\n"
-                .formatted(
-                    fields.group("entry"),
-                    fields.group("index"),
-                    fields.group("proof").replace("=", "=\n"),
-                    fields.group("origin"),
-                    fields.group("size"),
-                    fields.group("root")));
-    SIGNATURE
-        .matcher(symbols.substring(fields.end()))
-        .results()
-        .map(line -> "— %s %s\n".formatted(line.group(1), line.group(2)))
-        .distinct()
-        .forEach(text::append);
-    return text.toString().getBytes(UTF_8);
+    return copies.stream()
+        .sorted(Comparator.comparingInt(Copy::signatureCount).reversed())
+        .toList()
+        .getFirst()
+        .text()
+        .getBytes(UTF_8);
   }
 
-  private static Optional<MatchResult> matchFields(String symbols) {
-    int start = symbols.indexOf(START);
-    if (start < 0) {
+  /** Parses the symbols between one {@link #START} and the next. */
+  private static Optional<Copy> parseCopy(String segment) {
+    Matcher fields = FIELDS.matcher(segment);
+    if (!fields.lookingAt()) {
       return Optional.empty();
     }
-    Matcher fields = FIELDS.matcher(symbols).region(start + START.length(), symbols.length());
-    return fields.lookingAt() ? Optional.of(fields) : Optional.empty();
+    List<String> signatureLines =
+        SIGNATURE
+            .matcher(segment.substring(fields.end()))
+            .results()
+            .map(line -> "— %s %s\n".formatted(line.group(1), line.group(2)))
+            .distinct()
+            .toList();
+    String text =
+        "c2sp.org/tlog-proof@v1\nextra %s\nindex %s\n%s\n%s\n%s\n%s\n\n%s"
+            .formatted(
+                fields.group("entry"),
+                fields.group("index"),
+                fields.group("proof").replace("=", "=\n"),
+                fields.group("origin"),
+                fields.group("size"),
+                fields.group("root"),
+                String.join("", signatureLines));
+    return Optional.of(
+        new Copy(fields.group("origin") + fields.group("index"), signatureLines.size(), text));
   }
 
-  /**
-   * RFC 2045. It would remove a plain receipt's base64 padding, so the plain form is tried first.
-   */
+  /** RFC 2045. It removes a plain receipt's base64 padding, so the plain form is read too. */
   private static String decodeQuotedPrintable(String text) {
     return QUOTED_PRINTABLE_ESCAPE
         .matcher(text)

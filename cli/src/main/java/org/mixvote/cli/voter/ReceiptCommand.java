@@ -97,10 +97,17 @@ public final class ReceiptCommand {
       if (Files.exists(file)) {
         return readReceipt(file, lookup.getManifest());
       }
+      String codeText = PageLinks.extractCode(receiptArgument, "tracking");
       TrackingCode code;
       try {
-        code = TrackingCode.parse(PageLinks.extractCode(receiptArgument, "tracking"));
+        code = TrackingCode.parse(codeText);
       } catch (MalformedDataException exception) {
+        if (receiptArgument.contains("://") || !codeText.equals(receiptArgument)) {
+          throw new MalformedDataException(
+              "the link %s has no complete tracking code; copy the whole link"
+                  .formatted(receiptArgument),
+              exception);
+        }
         if (receiptArgument.matches(".*[./].*")) {
           throw new NoSuchFileException(receiptArgument);
         }
