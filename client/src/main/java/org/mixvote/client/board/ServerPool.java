@@ -39,7 +39,7 @@ final class ServerPool<S> {
 
   private record Member<S>(S server, ServerStatistics statistics) {}
 
-  private record Success<T>(int orderIndex, T value) {}
+  private record Success<T>(int orderIndex, long startNanos, T value) {}
 
   /** A time in which more calls ran than can be Byzantine, so that this client's link was slow. */
   private record Congestion(long durationNanos, long endNanos) {
@@ -75,6 +75,11 @@ final class ServerPool<S> {
     return members.size();
   }
 
+  /** Returns the least hedge delay that a recent congestion of this client's link demands. */
+  long getCongestionDelayNanos() {
+    return congestion.getHedgeDelayNanos();
+  }
+
   /** Returns the first valid response, starting with the server that should be fastest. */
   <T> T callFastest(Call<S, T> call) throws IOException {
     return callFastest(call, getByzantineCount());
@@ -97,7 +102,7 @@ final class ServerPool<S> {
             MAXIMUM_HEDGE_DELAY.toNanos());
     return callInOrder(
         order,
-        Duration.ofNanos(Math.max(hedgeNanos, congestion.getHedgeDelayNanos())),
+        Duration.ofNanos(Math.max(hedgeNanos, getCongestionDelayNanos())),
         maximumAbandonedCount,
         this::recordCongestion,
         member -> measureCall(member, call));
@@ -176,7 +181,10 @@ final class ServerPool<S> {
       while (startedCount < order.size() || tasks.getPendingCount() > 0) {
         if (startedCount < order.size()) {
           int orderIndex = startedCount++;
-          tasks.startTask(() -> new Success<>(orderIndex, callMember(order.get(orderIndex), call)));
+          tasks.startTask(
+              () ->
+                  new Success<>(
+                      orderIndex, System.nanoTime(), callMember(order.get(orderIndex), call)));
         } else {
           tasks.restartFailedTasks(requestTimeout);
         }
@@ -198,7 +206,11 @@ final class ServerPool<S> {
             order.subList(0, orderIndex).forEach(member -> member.statistics().recordSuspicion());
           }
           order.get(orderIndex).statistics().clearSuspicion(startNanos);
-          congestionListener.accept(System.nanoTime() - congestionStartNanos);
+          // The time before the successful call consists of hedge delays, whatever the link's
+          // speed.
+          long endNanos = System.nanoTime();
+          congestionListener.accept(
+              Math.min(endNanos - congestionStartNanos, endNanos - success.get().startNanos()));
           return success.get().value();
         }
         boolean hasTimedOut = tasks.getPendingCount() == pendingCount;

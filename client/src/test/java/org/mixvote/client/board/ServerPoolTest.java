@@ -9,6 +9,8 @@ import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.mixvote.transport.Futures;
@@ -39,6 +41,24 @@ class ServerPoolTest {
 
     assertThat(result).isEqualTo("intact");
     assertThat(interruption.get()).isTrue();
+  }
+
+  @Test
+  void fastResponseAfterManyHedgeDelaysIsNoCongestion() throws IOException {
+    int serverCount = 9;
+    ServerPool<Integer> pool =
+        new ServerPool<>(IntStream.range(0, serverCount).boxed().toList(), Duration.ofMillis(850));
+    AtomicInteger callCount = new AtomicInteger();
+
+    pool.callFastestOfAll(
+        server -> {
+          if (callCount.incrementAndGet() < serverCount) {
+            Futures.sleep(Duration.ofSeconds(40));
+          }
+          return server;
+        });
+
+    assertThat(pool.getCongestionDelayNanos()).isZero();
   }
 
   @Test
