@@ -13,6 +13,7 @@ import org.mixvote.transport.Futures;
 import org.mixvote.transport.http.HttpEndpoint;
 import org.mixvote.transport.http.HttpStatusException;
 import org.mixvote.transport.http.Response;
+import org.mixvote.transport.http.ResponseSizeException;
 import org.mixvote.transport.http.TransferDeadline;
 
 /**
@@ -90,6 +91,12 @@ record HttpCopy(HttpEndpoint endpoint, TransferWindow uploadWindow) implements B
                   exception.getErrorCode(),
                   exception.getMessage()),
           exception);
+    } catch (IOException exception) {
+      if (exception.getCause() instanceof ResponseSizeException cause) {
+        throw new ResourceException(
+            "file.size", getLocation(path) + ": " + cause.getMessage(), exception);
+      }
+      throw exception;
     } finally {
       // Aborts the request if this thread was interrupted.
       response.cancel(false);

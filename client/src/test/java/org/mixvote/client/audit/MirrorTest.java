@@ -14,6 +14,7 @@ import java.io.UncheckedIOException;
 import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -80,6 +81,15 @@ class MirrorTest {
           .startsWith("audit.unfinished");
       assertTally(auditSource(openSource(empty, mirror, stale)));
     }
+  }
+
+  @Test
+  void overlongResponseBreaksTheSizeRule() throws IOException {
+    publishAfter(() -> run.finishElection(TALLY));
+    Files.write(mirror.directory.resolve(getReplyPath(0)), new byte[1], StandardOpenOption.APPEND);
+    assertThat(auditSource(openSource(mirror)).checks())
+        .extracting(AuditCheck::brokenRule)
+        .contains("file.size");
   }
 
   @Test

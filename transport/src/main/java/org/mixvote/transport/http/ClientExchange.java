@@ -139,7 +139,9 @@ final class ClientExchange {
     response.handler(
         chunk -> {
           if (chunk.length() > maximumByteCount - receivedByteCount) {
-            reportFailure(new IOException("the response exceeds " + maximumByteCount + " bytes"));
+            String message = "the response exceeds " + maximumByteCount + " bytes";
+            reportFailure(
+                isSuccess ? new ResponseSizeException(message) : new IOException(message));
           } else {
             receivedByteCount += chunk.length();
             progress.recordBytes(chunk.length());
