@@ -6,6 +6,7 @@ import io.netty.util.NetUtil;
 import io.vertx.core.MultiMap;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
 import java.util.Optional;
@@ -23,7 +24,7 @@ import org.mixvote.common.MalformedDataException;
 public record TrustedProxies(List<Predicate<InetAddress>> networks, Header header) {
   public static final TrustedProxies NONE = new TrustedProxies(List.of(), Header.X_FORWARDED_FOR);
 
-  private static final Pattern FOR_PARAMETER = Pattern.compile("(?i)(?:^|;)\\s*for=\"?([^\";]*)");
+  private static final Pattern FOR_PARAMETER = Pattern.compile("(?i)\\s*for=\"?([^\"]*)");
   private static final Pattern ADDRESS_WITH_PORT =
       Pattern.compile("^(?:\\[([^\\]]*)]|([0-9.]+))(?::[\\w.-]+)?$");
 
@@ -61,7 +62,7 @@ public record TrustedProxies(List<Predicate<InetAddress>> networks, Header heade
       return Optional.empty();
     }
     String hops = String.join(",", headers.getAll(header.toString()));
-    for (String hop : List.of(hops.split(",", -1)).reversed()) {
+    for (String hop : splitFromEnd(hops, ',')) {
       Optional<InetAddress> address = parseHop(hop);
       if (address.filter(this::containsAddress).isEmpty()) {
         return address;
@@ -74,8 +75,31 @@ public record TrustedProxies(List<Predicate<InetAddress>> networks, Header heade
     if (header == Header.X_FORWARDED_FOR) {
       return parseAddress(hop);
     }
-    Matcher parameter = FOR_PARAMETER.matcher(hop);
-    return parameter.find() ? parseAddress(parameter.group(1)) : Optional.empty();
+    return splitFromEnd(hop, ';').reversed().stream()
+        .map(FOR_PARAMETER::matcher)
+        .filter(Matcher::lookingAt)
+        .findFirst()
+        .flatMap(parameter -> parseAddress(parameter.group(1)));
+  }
+
+  /**
+   * Splits at each {@code separator} outside a quoted string, last part first. It scans backwards,
+   * so that a client's unclosed quote cannot affect what proxies append.
+   */
+  private static List<String> splitFromEnd(String text, char separator) {
+    List<String> parts = new ArrayList<>();
+    boolean isQuoted = false;
+    int endIndex = text.length();
+    for (int index = endIndex - 1; index >= 0; index--) {
+      if (text.charAt(index) == '"') {
+        isQuoted = !isQuoted || text.startsWith("\\", index - 1);
+      } else if (text.charAt(index) == separator && !isQuoted) {
+        parts.add(text.substring(index + 1, endIndex));
+        endIndex = index;
+      }
+    }
+    parts.add(text.substring(0, endIndex));
+    return parts;
   }
 
   private static Predicate<InetAddress> parseNetwork(String text) {

@@ -1,0 +1,11 @@
+# A client chose its address through a quoted string in `Forwarded`
+
+**Found by** a tester (model), behind nginx with `host="$host"`: one client with `Host: a,for=10.N.0.1` held 60 permits instead of 16.
+
+**Cause.** The header was split at commas and semicolons inside quoted strings too.
+
+**Fix.** Both splits skip quoted strings. They scan from the end, since the start of the header is the client's, and can have an unclosed quote.
+
+**Cost.** None. A proxy that copies a quote without escaping it writes a valid header with the client's values, which no reader can detect.
+
+**Test.** `TrustedProxiesTest#clientIsTheLastUntrustedHop`.
