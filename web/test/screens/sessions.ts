@@ -152,6 +152,24 @@ export function registerSessionTests(testSite: SiteTest): void {
     await page.clock.resume();
   });
 
+  testSite("a key that answers the idle warning does not cast the ballot", async (page, site) => {
+    await page.clock.install();
+    await prepareBallot(page, site.getVoter(1));
+    await page.getByRole("button", { name: CAST_BUTTON }).focus();
+    await page.evaluate(() => addEventListener("click", () => (window.name += "x"), true));
+    for (const key of ["Enter", "Space"]) {
+      await page.clock.fastForward(490_000);
+      await page.locator(".idle-warning").waitFor();
+      await page.keyboard.down(key);
+      await page.locator(".idle-warning").waitFor({ state: "detached" });
+      // The key is still down, so this is an automatic repetition and the release.
+      await page.keyboard.press(key);
+      assert.equal(await page.evaluate(() => window.name), "", key);
+    }
+    await page.keyboard.press("Space");
+    await waitForText(page, "Your ballot is saved");
+  });
+
   testSite("a repeated tap does nothing on the next screen", async (page, site) => {
     await page.setViewportSize({ width: 390, height: 720 });
     await page.clock.install({ time: 0 });
