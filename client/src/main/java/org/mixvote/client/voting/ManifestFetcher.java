@@ -27,7 +27,7 @@ public final class ManifestFetcher {
 
   /**
    * Returns the manifest from any replica that has it. Fails the check {@code manifest.election_id}
-   * if the replicas serve another one, and with an {@code IOException} if they do not answer.
+   * if a majority serve another one, and otherwise with an {@code IOException} at the timeout.
    */
   public static CompletableFuture<Manifest> fetchManifest(
       Vertx vertx, List<URI> replicaUrls, Hash pinnedElectionId, Duration timeout) {
@@ -35,6 +35,7 @@ public final class ManifestFetcher {
     CompletableFuture<Manifest> result = new CompletableFuture<>();
     AtomicReference<@Nullable VerificationException> mismatch = new AtomicReference<>();
     Set<URI> failedUrls = ConcurrentHashMap.newKeySet();
+    Set<URI> mismatchedUrls = ConcurrentHashMap.newKeySet();
     ReplyCollector<Manifest> collector =
         response -> {
           try {
@@ -50,8 +51,13 @@ public final class ManifestFetcher {
           if (!attempt.outcome().equals("ok")) {
             failedUrls.add(attempt.replicaUrl());
           }
+          if (attempt.outcome().equals("invalid_response")) {
+            mismatchedUrls.add(attempt.replicaUrl());
+          }
           VerificationException exception = mismatch.get();
-          if (exception != null && failedUrls.containsAll(replicaUrls)) {
+          if (exception != null
+              && failedUrls.containsAll(replicaUrls)
+              && mismatchedUrls.size() > failedUrls.size() / 2) {
             result.completeExceptionally(exception);
           }
         };

@@ -236,6 +236,21 @@ class VoterClientTest {
     assertThat(replicas.fetchManifest().join()).isEqualTo(ELECTION.getManifest());
   }
 
+  @Test
+  void otherManifestOfOneReplicaDoesNotEndTheRetries() {
+    Set<Integer> requestedIndexes = ConcurrentHashMap.newKeySet();
+    replicas.setBehavior(
+        (index, _, honestResponse) -> {
+          if (index == 0) {
+            return Response.ofJson(new byte[] {'{', '}'});
+          }
+          return requestedIndexes.add(index) || requestedIndexes.size() < 6
+              ? new HttpStatusException(503, "overloaded", "busy").toResponse()
+              : honestResponse.get();
+        });
+    assertThat(replicas.fetchManifest().join()).isEqualTo(ELECTION.getManifest());
+  }
+
   private void assertNewClientSeesBallot() {
     CredentialView view = replicas.connectClient().fetchCredential(0, TIMEOUT).join();
     assertThat(view.credential().getCurrentBallot()).isPresent();
