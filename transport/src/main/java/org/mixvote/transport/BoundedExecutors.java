@@ -1,14 +1,14 @@
 package org.mixvote.transport;
 
+import java.time.Duration;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.RejectedExecutionException;
-import java.util.concurrent.ThreadPoolExecutor;
-import java.util.concurrent.TimeUnit;
+import org.mixvote.common.RetryingThreadPool;
 
 /** Creates thread pools with bounded queues. */
 public final class BoundedExecutors {
-  private static final int IDLE_TIMEOUT_SECONDS = 30;
+  private static final Duration IDLE_TIMEOUT = Duration.ofSeconds(30);
 
   private BoundedExecutors() {}
 
@@ -17,15 +17,11 @@ public final class BoundedExecutors {
    * RejectedExecutionException} while {@code queueCapacity} tasks are waiting.
    */
   public static ExecutorService create(String threadName, int threadCount, int queueCapacity) {
-    ThreadPoolExecutor executor =
-        new ThreadPoolExecutor(
-            threadCount,
-            threadCount,
-            IDLE_TIMEOUT_SECONDS,
-            TimeUnit.SECONDS,
-            new LinkedBlockingQueue<>(queueCapacity),
-            Thread.ofPlatform().daemon().name(threadName + "-", 0).factory());
-    executor.allowCoreThreadTimeOut(true);
-    return executor;
+    return new RetryingThreadPool(
+        threadCount,
+        threadCount,
+        IDLE_TIMEOUT,
+        new LinkedBlockingQueue<>(queueCapacity),
+        Thread.ofPlatform().daemon().name(threadName + "-", 0).factory());
   }
 }

@@ -3,13 +3,14 @@ package org.mixvote.client.board;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
-import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
+import org.mixvote.common.RetryingThreadPool;
 
 /** Runs blocking transfers on shared daemon threads. Each caller bounds its own concurrency. */
 final class BackgroundTasks {
   private static final ExecutorService EXECUTOR =
-      Executors.newCachedThreadPool(Thread.ofPlatform().daemon().name("transfer-", 0).factory());
+      RetryingThreadPool.createCachedPool(
+          Thread.ofPlatform().daemon().name("transfer-", 0).factory());
 
   private BackgroundTasks() {}
 

@@ -5,10 +5,10 @@ import java.security.DigestOutputStream;
 import java.security.MessageDigest;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
-import java.util.concurrent.Executors;
 import java.util.function.Consumer;
 import org.mixvote.common.ByteWriter;
 import org.mixvote.common.Hash;
+import org.mixvote.common.RetryingThreadPool;
 import org.mixvote.crypto.records.IndexRange;
 import org.mixvote.crypto.records.RecordSource;
 import org.mixvote.math.Point;
@@ -29,7 +29,8 @@ public final class OracleInput {
   private static final int DECODING_BATCH_SIZE = 1 << 18;
 
   private static final Executor HASHING_THREADS =
-      Executors.newCachedThreadPool(Thread.ofPlatform().daemon().name("proof-hash-", 0).factory());
+      RetryingThreadPool.createCachedPool(
+          Thread.ofPlatform().daemon().name("proof-hash-", 0).factory());
 
   private final CompletableFuture<MessageDigest> state;
 
