@@ -10,3 +10,6 @@ flooder always has the CPU to read.
 responses. Without one, its assertions are as before. Its load and its demands on the voters' ballots are unchanged.
 
 **Cost.** None.
+
+**No exact count.** One abort excuses any number of lost requests, because it fails all that are on its connection, and scheduling decides which those are.
+Giving the ranges their own connections would change the load. In 16 runs on 2 busy cores there was no abort, so the exact assertions applied.

@@ -39,3 +39,5 @@ Independent browsers would do that only if their mean handshake took about 2 s. 
 
 The guess that eviction closes new connections was wrong for random networks, but [right for a carrier's NAT](carrier-eviction.md), which the generator had not modelled.
 A first attempt with six cold replicas on 2 cores showed only their saturation. No run had network delay.
+
+With the eviction fix and a tenth of the voters behind carriers, seven saturated replicas on 5 cores took up to 150 whole voters a second. All 6,300 got a receipt and were counted; 332 requests needed a retry.
