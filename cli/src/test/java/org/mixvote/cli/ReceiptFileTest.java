@@ -19,6 +19,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.mixvote.administration.proposal.ProposalFiles;
+import org.mixvote.administration.proposal.ReceiptNotes;
 import org.mixvote.common.VerificationException;
 import org.mixvote.election.manifest.Manifest;
 
@@ -91,6 +92,24 @@ class ReceiptFileTest {
             "receipt check %s --archive ./auditor/archive --election-id %s"
                 .formatted(link, manifest.getElectionId()))
         .assertFailure(1, "has no complete tracking code");
+  }
+
+  @Test
+  void mailDoesNotChangeTheNotedRescheduleCount() throws IOException {
+    String text = receipt + "note:postponements:12\n";
+    List<String> mails =
+        List.of(
+            text + "-- \n34 Main Street",
+            text.replace("=", "=3D").replace("\n", "=0A=\r\n"),
+            text.replace(":12", ":1=\r\n2"),
+            text.replace("note:post", "note:post\n> "),
+            text.replace(":12", ":1...") + text);
+    for (String mail : mails) {
+      for (Charset charset : List.of(UTF_8, UTF_16)) {
+        Path file = Files.writeString(directory.resolve("mailed.receipt"), mail, charset);
+        assertThat(ReceiptNotes.read(file).rescheduleCount()).as(mail).isEqualTo(12);
+      }
+    }
   }
 
   @Test

@@ -99,7 +99,7 @@ public final class ReceiptFiles {
   }
 
   /** RFC 2045. It removes a plain receipt's base64 padding, so the plain form is read too. */
-  private static String decodeQuotedPrintable(String text) {
+  public static String decodeQuotedPrintable(String text) {
     return QUOTED_PRINTABLE_ESCAPE
         .matcher(text)
         .replaceAll(

@@ -8,6 +8,8 @@ import java.nio.file.Path;
 import java.time.ZoneOffset;
 import java.util.Optional;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
+import org.mixvote.administration.input.ReceiptFiles;
 import org.mixvote.election.json.DocumentFiles;
 import org.mixvote.election.manifest.Manifest;
 import org.mixvote.tlog.checkpoint.Receipt;
@@ -31,13 +33,20 @@ public record ReceiptNotes(
     return DocumentFiles.readDocument(
         receiptFile,
         bytes -> {
-          String text = new String(bytes, ISO_8859_1).replaceAll("[^\\w:+-]", "");
+          String content =
+              ReceiptFiles.decodeQuotedPrintable(new String(bytes, ISO_8859_1).replace("\0", ""));
+          // The separator after a digit stays, so that following text cannot extend a number.
+          String text = content.replaceAll("(?<!\\d)[^\\w:+-]", "");
           return new ReceiptNotes(
               text.contains(UNKNOWN_STATE)
                   ? ChangeState.UNKNOWN
                   : ChangeState.of(text.contains(SUPERSEDED)),
-              findValue(text, RESCHEDULE_COUNT + "(\\d{1,4})").map(Integer::parseInt).orElse(0),
-              findValue(text, CLOSING_OFFSET + "(Z|[+-](?:0\\d|1[0-7]):[0-5]\\d)")
+              findValues(text, RESCHEDULE_COUNT + "(\\d{1,4})")
+                  .mapToInt(Integer::parseInt)
+                  .max()
+                  .orElse(0),
+              findValues(text, CLOSING_OFFSET + "(Z|[+-](?:0\\d|1[0-7]):[0-5]\\d)")
+                  .findFirst()
                   .map(ZoneOffset::of));
         });
   }
@@ -59,11 +68,7 @@ public record ReceiptNotes(
         + closingOffset.map(offset -> CLOSING_OFFSET + offset + "\n").orElse("");
   }
 
-  private static Optional<String> findValue(String text, String expression) {
-    return Pattern.compile(expression)
-        .matcher(text)
-        .results()
-        .map(match -> match.group(1))
-        .findFirst();
+  private static Stream<String> findValues(String text, String expression) {
+    return Pattern.compile(expression).matcher(text).results().map(match -> match.group(1));
   }
 }
