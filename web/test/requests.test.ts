@@ -176,6 +176,12 @@ test("a watcher distinguishes error responses from a lost connection", async (co
   assert.equal((await pollStatus()).isConnected, false);
 });
 
+test("f replicas cannot announce an outage while the others are unreachable", async (context) => {
+  const { mock, pollStatus } = startNetwork(context, (index) => (index < 2 ? undefined : Infinity));
+  mock.stallTimeMs = 1000;
+  assert.equal((await pollStatus()).condition, "unconfirmed");
+});
+
 test("a watcher that starts during an outage recovers, and its turnout never decreases", async (context) => {
   const { mock, pollStatus } = startNetwork(context);
   mock.castBallot(1);

@@ -113,7 +113,8 @@ export class StatusWatcher {
     const live = selectLive(statuses);
     const status = live ?? selectStalled(statuses);
     if (!status) {
-      const condition = statuses.some(isLive) ? "unconfirmed" : "interrupted";
+      const hasEnoughReplicas = deduplicateStatuses(statuses).length >= election.weakQuorumSize;
+      const condition = statuses.some(isLive) || !hasEnoughReplicas ? "unconfirmed" : "interrupted";
       return (this.view = {
         status: shown,
         condition: statuses.length > 0 ? condition : "disconnected",
