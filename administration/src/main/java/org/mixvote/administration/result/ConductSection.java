@@ -42,7 +42,14 @@ record ConductSection(
                 formatMessage(
                     "suspension",
                     formatTime(suspension.startTimeMs()),
-                    formatTime(suspension.endTimeMs())));
+                    formatTime(suspension.endTimeMs())))
+        + formatList(
+            times.embargoExtensions(),
+            extension ->
+                formatMessage(
+                    "embargoExtension",
+                    formatTime(extension.timeMs()),
+                    formatTime(extension.embargoTimeMs())));
   }
 
   private String formatAvailability(ElectionFacts.Availability availability) {

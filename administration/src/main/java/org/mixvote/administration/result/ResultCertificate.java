@@ -5,12 +5,14 @@ import static org.mixvote.administration.output.PrintableHtml.escapeText;
 
 import java.io.IOException;
 import java.text.NumberFormat;
+import java.time.Instant;
 import java.time.ZoneId;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.mixvote.administration.output.Language;
 import org.mixvote.administration.output.PrintableHtml;
+import org.mixvote.audit.facts.ElectionFacts;
 import org.mixvote.common.Hash;
 import org.mixvote.election.manifest.LocalizedText;
 
@@ -51,7 +53,7 @@ record ResultCertificate(
                 ? NO_VALUE
                 : language.formatTime(result.openedTime().atZoneSameInstant(openingZone)))
         + formatFact(
-            "closing", language.formatTime(result.closedTime().atZoneSameInstant(closingZone)))
+            "closing", language.formatTime(computeEffectiveClosingTime().atZone(closingZone)))
         + formatFact("result.reschedules", formatCount(result.rescheduleCount()))
         + formatFact("result.rollSize", formatCount(result.rollSize()))
         + formatFact("result.counted", formatCount(result.countedBallotCount()))
@@ -61,6 +63,23 @@ record ResultCertificate(
         + formatFact(
             "electionId", "<code>" + PrintableHtml.formatHash(result.electionId()) + "</code>")
         + "</dl>\n";
+  }
+
+  /**
+   * Returns the board time after which no ballot was accepted. An outage or a suspension delays the
+   * logged close beyond it.
+   */
+  private Instant computeEffectiveClosingTime() {
+    ElectionFacts.PollingTimes schedule = result.facts().schedule();
+    long closingTimeMs = schedule.closingTimeMs();
+    for (ElectionFacts.ScheduleChange change : schedule.changes()) {
+      // A rehearsal can set a past time, which neither removes ballots nor reopens the polls.
+      closingTimeMs =
+          change.closingTimeMs() > change.timeMs()
+              ? change.closingTimeMs()
+              : Math.min(closingTimeMs, change.timeMs());
+    }
+    return Instant.ofEpochMilli(closingTimeMs);
   }
 
   private String formatFact(String key, String markup) {

@@ -42,9 +42,25 @@ class CertifiedResultTest {
               builder
                   .setMinimumBallotCount(3)
                   .setTitle(LocalizedText.of(Map.of("en", "<Bridge>", "de", "Brücke"))));
+  private static final TestElection EMBARGOED_REHEARSAL =
+      new TestElection(
+          1,
+          1,
+          8,
+          builder ->
+              builder
+                  .setRehearsal(true)
+                  .setTitle(LocalizedText.of(Map.of("en", "Bridge", "de", "Brücke", "fr", "Pont")))
+                  .setRuleSettings(
+                      TestElection.RULE_SETTINGS.withEmbargoTime(
+                          TestElection.CLOSING_TIME.plusHours(1))));
+  private static final long OPENING_TIME_MS = TestElection.OPENING_TIME.toInstant().toEpochMilli();
+  private static final long CLOSING_TIME_MS = TestElection.CLOSING_TIME.toInstant().toEpochMilli();
+  private static final long HOUR_MS = 3_600_000;
 
   @TempDir Path directory;
-  private final ElectionDriver driver = new ElectionDriver(ELECTION);
+  private TestElection election = ELECTION;
+  private ElectionDriver driver = new ElectionDriver(ELECTION);
   private final ProvingTrustees trustees = new ProvingTrustees(ELECTION, driver);
 
   @Test
@@ -135,6 +151,72 @@ class CertifiedResultTest {
   }
 
   @Test
+  void statesTheClosingTimeInsteadOfTheEndOfASuspension() throws IOException {
+    suspendPolls();
+    driver.appendEntry(ELECTION.signCloseConfirmation(CLOSING_TIME_MS + HOUR_MS));
+
+    assertClosingTime("20:00");
+    assertThat(directory.resolve("result/result.json"))
+        .content(UTF_8)
+        .contains("\"closed_time\" : \"2030-06-02T21:00:01");
+  }
+
+  @Test
+  void statesThePostponedClosingTimeAfterASuspension() throws IOException {
+    suspendPolls();
+    driver.appendEntry(
+        ELECTION.signReschedule(new Reschedule(0, OPENING_TIME_MS, CLOSING_TIME_MS + 2 * HOUR_MS)));
+    driver.appendTick(CLOSING_TIME_MS + 3 * HOUR_MS);
+    driver.advanceUptime(TestElection.RULE_SETTINGS.suspensionWindowMs());
+
+    assertClosingTime("22:00");
+  }
+
+  @Test
+  void doesNotBackdateTheEarlyCloseOfARehearsal() throws IOException {
+    selectRehearsal();
+    driver.openPolls();
+    driver.appendTick(CLOSING_TIME_MS - HOUR_MS);
+    driver.appendEntry(
+        EMBARGOED_REHEARSAL.signReschedule(new Reschedule(0, OPENING_TIME_MS, OPENING_TIME_MS)));
+    driver.advanceUptime(1);
+
+    assertClosingTime("19:00");
+  }
+
+  @Test
+  void statesEmbargoExtensionsInEveryLanguage() throws IOException {
+    selectRehearsal();
+    driver.openPolls();
+    driver.appendEntry(EMBARGOED_REHEARSAL.signEmbargoExtension(CLOSING_TIME_MS + 3 * HOUR_MS));
+    driver.closePolls();
+
+    Path output = exportFiles("result");
+
+    for (String tag : List.of("en", "de", "fr")) {
+      assertThat(output.resolve("certificate-" + tag + ".html")).content(UTF_8).contains("23:00");
+    }
+  }
+
+  private void selectRehearsal() {
+    election = EMBARGOED_REHEARSAL;
+    driver = new ElectionDriver(election);
+  }
+
+  private void suspendPolls() {
+    driver.openPolls();
+    driver.appendTick(CLOSING_TIME_MS + HOUR_MS);
+    driver.advanceUptime(1000);
+    assertThat(driver.getSnapshot().schedule().isSuspended()).isTrue();
+  }
+
+  private void assertClosingTime(String expected) throws IOException {
+    assertThat(exportFiles("result").resolve("certificate-en.html"))
+        .content(UTF_8)
+        .contains("<dt>Polls close</dt><dd>Sunday, 2 June 2030, " + expected);
+  }
+
+  @Test
   void exportsTheSameBytesFromALongerLog() throws IOException {
     decryptBallots();
     trustees.certifyTally(createTally(2, 1));
@@ -202,14 +284,14 @@ class CertifiedResultTest {
 
   private CertifiedResult auditElection() throws IOException {
     Path archiveDirectory = Files.createTempDirectory(directory, "archive");
-    TestArchive archive = new TestArchive(ELECTION, archiveDirectory);
+    TestArchive archive = new TestArchive(election, archiveDirectory);
     for (BlobReference reference : driver.getSnapshot().blobs()) {
       archive.writeBlob(trustees.openBlob(reference));
     }
     archive.writeLog(driver.getLog());
     try (BoardSource source = BoardSource.openDirectory(archiveDirectory)) {
       return CertifiedResult.from(
-          Audit.auditBoard(source, ELECTION.getManifest().getElectionId(), (_, _, _) -> {}));
+          Audit.auditBoard(source, election.getManifest().getElectionId(), (_, _, _) -> {}));
     }
   }
 }
