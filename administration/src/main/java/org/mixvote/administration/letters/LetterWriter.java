@@ -1,9 +1,11 @@
 package org.mixvote.administration.letters;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNull;
 
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
@@ -86,7 +88,8 @@ public final class LetterWriter {
   public Summary writeBatches(
       IndexRange range, int batchSize, Path outputDirectory, IntConsumer progressListener)
       throws IOException {
-    Map<Integer, ReissueHistory.Replacement> replacements = readReplacements();
+    Map<Integer, ReissueHistory.Replacement> replacements = readReplacements(range);
+    requireUnambiguousAddresses(replacements);
     PrivateFiles.createDirectory(outputDirectory);
     Map<String, Integer> firstVoterByScript = new TreeMap<>();
     ValueCounts fallbacks = new ValueCounts(Voter.MAXIMUM_COUNTED_LANGUAGE_COUNT);
@@ -131,7 +134,8 @@ public final class LetterWriter {
       throws IOException {
     ReissueProposal reissue = ReissueProposal.fromReceipt(mailing.manifest(), receipt);
     int rollIndex = reissue.voterNumber();
-    Voter voter = source.getVoters().readVoter(rollIndex).voter();
+    NumberedVoter registered = source.getVoters().readVoter(rollIndex);
+    Voter voter = registered.voter();
     ReissueHistory.Replacement latest = source.getReissueHistory().readHistory(rollIndex).latest();
     if (latest != null) {
       if (latest.logIndex() > receipt.getIndex()) {
@@ -140,7 +144,10 @@ public final class LetterWriter {
             "the reissue in log entry %s has revoked the codes of log entry %s; use its receipt"
                 .formatted(latest.logIndex(), receipt.getIndex()));
       }
-      voter = applyAddress(voter, latest);
+      if (newAddress.isEmpty()) {
+        requireUnambiguousAddresses(Map.of(rollIndex, latest));
+      }
+      voter = latest.applyAddress(registered).voter();
     }
     NumberedVoter recipient =
         new NumberedVoter(rollIndex, newAddress.map(voter::withAddress).orElse(voter));
@@ -151,28 +158,51 @@ public final class LetterWriter {
             ((ReissueEntry) ElectionEntry.fromEntry(receipt.getEntry())).computeNewKey(),
             newAddress.isPresent()
                 ? recipient.voter().addressLines()
-                : latest == null ? List.of() : latest.addressLines());
+                : latest == null ? List.of() : latest.addressLines(),
+            registered.voter().addressLines());
     source.getReissueHistory().recordLetter(rollIndex, replacement);
     writeFile(file, List.of(recipient), entry -> createLatestLetter(entry, replacement));
     return recipient;
   }
 
-  private Map<Integer, ReissueHistory.Replacement> readReplacements() throws IOException {
+  private Map<Integer, ReissueHistory.Replacement> readReplacements(IndexRange range)
+      throws IOException {
     Map<Integer, ReissueHistory.Replacement> replacements = new HashMap<>();
     for (int rollIndex : source.getReissueHistory().listRollIndexes()) {
       ReissueHistory.Replacement latest =
           source.getReissueHistory().readHistory(rollIndex).latest();
-      if (latest != null) {
+      if (latest != null && rollIndex >= range.from() && rollIndex < range.to()) {
         replacements.put(rollIndex, latest);
       }
     }
     return replacements;
   }
 
-  private static Voter applyAddress(Voter voter, ReissueHistory.Replacement replacement) {
-    return replacement.addressLines().isEmpty()
-        ? voter
-        : new Voter(voter.id(), voter.name(), replacement.addressLines(), voter.language());
+  private void requireUnambiguousAddresses(Map<Integer, ReissueHistory.Replacement> replacements)
+      throws IOException {
+    if (replacements.values().stream().allMatch(latest -> latest.addressLines().isEmpty())) {
+      return;
+    }
+    List<String> conflicts = new ArrayList<>();
+    source
+        .getVoters()
+        .readVoters(
+            replacements::containsKey,
+            entry -> {
+              ReissueHistory.Replacement latest =
+                  requireNonNull(replacements.get(entry.rollIndex()));
+              if (latest.hasAddressConflict(entry.voter())) {
+                conflicts.add(
+                    "%s; the last letter has %s"
+                        .formatted(entry.formatLine(), String.join(", ", latest.addressLines())));
+              }
+            });
+    if (!conflicts.isEmpty()) {
+      throw new VerificationException(
+          "reissue.address",
+          "the register's address has changed since --address-line replaced it; run 'reissue letter' with the current address as --address-line. "
+              + String.join(". ", conflicts));
+    }
   }
 
   private Letter createLatestLetter(
@@ -182,7 +212,7 @@ public final class LetterWriter {
           entry, source.getRegistrar().deriveCode(entry.rollIndex()), OptionalLong.empty());
     }
     return createLetter(
-        new NumberedVoter(entry.rollIndex(), applyAddress(entry.voter(), replacement)),
+        replacement.applyAddress(entry),
         source.getRegistrar().deriveReissuedCode(entry.rollIndex(), replacement.replacedKey()),
         OptionalLong.of(replacement.logIndex()));
   }

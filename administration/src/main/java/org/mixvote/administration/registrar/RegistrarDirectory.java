@@ -109,6 +109,10 @@ public final class RegistrarDirectory {
         directory.resolve(VOTERS_FILE_NAME), readDraft(directory).election().rollSize());
   }
 
+  public static ReissueHistory openReissueHistory(Path directory) {
+    return new ReissueHistory(directory.resolve(REISSUES_DIRECTORY_NAME));
+  }
+
   public DraftFile getDraft() {
     return draft;
   }
@@ -118,7 +122,7 @@ public final class RegistrarDirectory {
   }
 
   public ReissueHistory getReissueHistory() {
-    return new ReissueHistory(directory.resolve(REISSUES_DIRECTORY_NAME));
+    return openReissueHistory(directory);
   }
 
   public Registrar getRegistrar() {

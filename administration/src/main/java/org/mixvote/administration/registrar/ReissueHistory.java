@@ -11,6 +11,8 @@ import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.mixvote.administration.output.PrivateFiles;
+import org.mixvote.administration.voters.NumberedVoter;
+import org.mixvote.administration.voters.Voter;
 import org.mixvote.common.DurableFiles;
 import org.mixvote.election.json.DocumentFiles;
 import org.mixvote.election.json.Json;
@@ -21,21 +23,49 @@ import org.mixvote.math.Point;
  * latest postponement that it has printed.
  */
 public record ReissueHistory(Path directory) {
-  private static final int FORMAT_VERSION = 1;
+  private static final int FORMAT_VERSION = 2;
   private static final String POSTPONEMENT_FILE_NAME = "postponement.receipt";
 
   /** An empty file's name holds a printed postponement's number, so no damaged byte changes it. */
   private static final String MARKER_PREFIX = "postponement-";
 
-  /** The logged reissue for which a letter was written, and the new address unless it is empty. */
+  /**
+   * The logged reissue for which a letter was written, and the new address unless it is empty.
+   *
+   * @param registerAddressLines the register's address at that time; absent in version 1
+   */
   public record Replacement(
-      long logIndex, Point replacedKey, Point newKey, List<String> addressLines) {}
+      long logIndex,
+      Point replacedKey,
+      Point newKey,
+      List<String> addressLines,
+      @Nullable List<String> registerAddressLines) {
+    /** Returns the register's {@code entry} at the new address, if there is one. */
+    public NumberedVoter applyAddress(NumberedVoter entry) {
+      Voter voter = entry.voter();
+      return addressLines.isEmpty()
+          ? entry
+          : new NumberedVoter(
+              entry.rollIndex(),
+              new Voter(voter.id(), voter.name(), addressLines, voter.language()));
+    }
+
+    /** Returns whether the register has since changed to a third address. Either may be newer. */
+    public boolean hasAddressConflict(Voter registered) {
+      return !addressLines.isEmpty()
+          && registerAddressLines != null
+          && !registered.addressLines().equals(registerAddressLines)
+          && !registered.addressLines().equals(addressLines);
+    }
+  }
 
   /** {@code signedKeys} are the keys whose replacement this registrar has signed. */
   public record VoterHistory(
       int formatVersion, List<Point> signedKeys, @Nullable Replacement latest) {
     public VoterHistory {
-      Json.requireFormatVersion(formatVersion, FORMAT_VERSION);
+      if (formatVersion != 1) {
+        Json.requireFormatVersion(formatVersion, FORMAT_VERSION);
+      }
     }
 
     /** Returns whether a reissue was signed after the latest letter. It may be in effect. */
@@ -49,6 +79,12 @@ public record ReissueHistory(Path directory) {
     return Files.notExists(file)
         ? new VoterHistory(FORMAT_VERSION, List.of(), null)
         : DocumentFiles.readDocument(file, bytes -> Json.decode(bytes, VoterHistory.class));
+  }
+
+  /** Returns the register's {@code entry} at the address that an earlier letter was given. */
+  public NumberedVoter applyAddress(NumberedVoter entry) throws IOException {
+    Replacement latest = readHistory(entry.rollIndex()).latest();
+    return latest == null ? entry : latest.applyAddress(entry);
   }
 
   /** Returns the voters that have a history, in order. */

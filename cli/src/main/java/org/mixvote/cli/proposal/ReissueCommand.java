@@ -90,9 +90,10 @@ public final class ReissueCommand {
     byte[] signProposal(ReissueProposal proposal, Manifest manifest) throws IOException {
       RegistrarDirectory signer = data.openDirectory(key);
       byte[] signature = proposal.createSignatureFile(manifest, signer);
+      NumberedVoter registered = signer.getVoters().readVoter(proposal.voterNumber());
       requireConfirmation(
           proposal.formatText(manifest)
-              + signer.getVoters().readVoter(proposal.voterNumber()).formatLine());
+              + signer.getReissueHistory().applyAddress(registered).formatLine());
       signer.getReissueHistory().recordSignature(proposal.voterNumber(), proposal.replacedKey());
       return signature;
     }

@@ -2,6 +2,7 @@ package org.mixvote.cli.setup;
 
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -10,6 +11,7 @@ import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import org.mixvote.administration.draft.DraftFile;
 import org.mixvote.administration.registrar.RegistrarDirectory;
+import org.mixvote.administration.registrar.ReissueHistory;
 import org.mixvote.administration.registrar.RollSigning;
 import org.mixvote.administration.voters.ImportSummary;
 import org.mixvote.administration.voters.NumberedVoter;
@@ -184,9 +186,14 @@ public final class RegistrarCommand {
             "%s voters match \"%s\""
                 .formatted(matches.isEmpty() ? "no" : "more than " + MAXIMUM_MATCH_COUNT, query));
       }
+      ReissueHistory history = RegistrarDirectory.openReissueHistory(data.directory);
+      List<NumberedVoter> recipients = new ArrayList<>();
+      for (NumberedVoter match : matches) {
+        recipients.add(history.applyAddress(match));
+      }
       output.printResult(
-          Map.of("matches", matches),
-          matches.stream().map(NumberedVoter::formatLine).collect(Collectors.joining("\n")));
+          Map.of("matches", recipients),
+          recipients.stream().map(NumberedVoter::formatLine).collect(Collectors.joining("\n")));
       return ExitStatus.SUCCESS;
     }
   }
