@@ -8,6 +8,7 @@ import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.nio.file.StandardOpenOption;
 import java.util.List;
+import java.util.Objects;
 import java.util.stream.Stream;
 import org.mixvote.common.Directories;
 import org.mixvote.common.DurableFiles;
@@ -50,6 +51,17 @@ final class BoardDirectory implements AutoCloseable {
 
   Path getDatabasePath() {
     return getDatabasePath(path);
+  }
+
+  /**
+   * Makes the closed database durable. RocksDB syncs only what it writes, not an operator's copy.
+   */
+  void syncDatabase() throws IOException {
+    if (Files.isDirectory(getDatabasePath())) {
+      DurableFiles.syncTree(getDatabasePath());
+      DurableFiles.syncDirectory(path);
+      DurableFiles.syncDirectory(Objects.requireNonNull(path.toAbsolutePath().getParent()));
+    }
   }
 
   /**

@@ -182,6 +182,7 @@ public final class RocksBoardStore implements BoardStore, AutoCloseable {
       throws IOException {
     BoardDirectory directory = BoardDirectory.lockDirectory(path);
     try {
+      directory.syncDatabase();
       return new RocksBoardStore(directory, owner, isAdopting);
     } catch (IOException | RuntimeException exception) {
       directory.close();
