@@ -13,3 +13,6 @@ embargoed. No receipt was issued, no command reported success, and only postpone
 
 Storing extensions would not close the gap, because the first tick after the outage ends the embargo before any entry is admitted. That needs a window after an outage, like the
 suspension of the polls: a new rule and manifest version, which would delay every such result. It was not added. The officials' guide now states the limit.
+
+A later check on four replicas gave the same: during an outage `extend-embargo submit` exits 1 with "the entry has no receipt yet and may still be logged", and never reports
+the extension as pending. The proposal rule for [due postponements](postponement-in-a-short-outage.md) could now carry a stored extension without a new manifest version. That would be a new feature.

@@ -19,4 +19,10 @@ slower cores can exceed that time without a defect.
 `replica-full-and-corrupted-disks` later failed once more on 4 cores, and its logs were kept. Of the 18 s allowed, the restarted JVM took 13.6 s to reach its first
 peer and 5.2 s to catch up, so it voted 0.8 s late. Nothing hung. The scenario is unchanged.
 
+**Cause.** On 3 cores it failed in two of two runs. The second sampled each thread's `schedstat`. When the restarted JVM was 13.2 s old, its main thread had
+run for 2.3 s and waited in the run queue for 10.3 s, so all sleeps and I/O together took at most 0.6 s. It finished the start after 2.9 s of CPU time and 14.1 s in
+the queue. By the age of 26 s, its event loops had run for 2.9 s and queued for 13.1 s, and its consensus thread for 0.5 and 2.1 s. So each thread gets about a sixth of
+a core beside the other JVMs. The largest warm-up, that of the kernels, used 0.4 s in the other restarted replica. By reading, the only waits on this path are a redial
+after at most 500 ms, and 100 ms between block responses. Nothing was changed.
+
 **Left.** A flooding replica's ballots pass the cryptographic checks before the state rejects them, and so keep up to two threads of each peer busy.
