@@ -10,10 +10,12 @@ import org.mixvote.board.state.Participation;
 import org.mixvote.client.status.ElectionStatus;
 import org.mixvote.client.status.Health;
 import org.mixvote.common.Directories;
+import org.mixvote.election.participant.TrusteeId;
 import org.mixvote.replica.api.FinalLog;
 import org.mixvote.replica.data.DataService;
 import org.mixvote.replica.status.Availability;
 import org.mixvote.replica.status.BoardMetrics;
+import org.mixvote.replica.status.ReplicaClocks;
 import org.mixvote.transport.http.HttpStatusException;
 import org.mixvote.transport.http.RequestLimit;
 import org.mixvote.transport.http.Response;
@@ -92,8 +94,10 @@ public final class ReplicaAdmin implements AdminExtension {
     if (availability == Availability.READY && status.isSlow()) {
       return Optional.of(Availability.SLOW_DESCRIPTION);
     }
+    int replicaIndex = configuration.getReplicaIndex();
     return availability == Availability.READY
-        ? Optional.empty()
+        ? new ReplicaClocks(configuration.manifest(), replicaIndex, status)
+            .findProblem(TrusteeId.ofReplica(replicaIndex))
         : Optional.of(availability.getDescription());
   }
 

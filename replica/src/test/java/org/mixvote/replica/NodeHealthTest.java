@@ -180,6 +180,7 @@ class NodeHealthTest {
               status ->
                   status.replica().connectedPeerIndexes().size() == 3
                       && getNode(status, TrusteeId.ofReplica(0)).voting()
+                      && getNode(status, TrusteeId.ofReplica(1)).state() != State.UNREACHABLE
                       && getNode(status, TrusteeId.ofReplica(1)).voting());
       assertThat(getNode(stalled, TrusteeId.ofReplica(2)).voting()).isFalse();
       assertThat(stalled.health().margins())

@@ -65,13 +65,17 @@ record HealthReporter(
 
   private List<Margin> listMargins() {
     Manifest manifest = snapshot.manifest();
+    ReplicaClocks clocks = new ReplicaClocks(manifest, replicaIndex, board);
     List<Margin> margins = new ArrayList<>();
     margins.add(
         countMembers(
             Threshold.VOTING,
             manifest.getCommittee(Role.REPLICA),
             manifest.getLogIdentity().getQuorumSize(),
-            replica -> isVoting(replica) && !lacksBlobs(replica)));
+            replica ->
+                isVoting(replica)
+                    && servesBlobs(replica)
+                    && clocks.findProblem(replica).isEmpty()));
     for (Role role : List.of(Role.REPLICA, Role.MIXER)) {
       Committee committee = manifest.getCommittee(role);
       if (snapshot.getCeremony(role).getKey().isEmpty()) {
@@ -106,6 +110,11 @@ record HealthReporter(
     return replica.index() == replicaIndex
         ? board.participation() == Participation.VOTING
         : findPeer(replica).filter(BoardStatus.PeerStatus::canVote).isPresent();
+  }
+
+  /** A blob needs the acknowledgements of a quorum, which come from the node listeners. */
+  private boolean servesBlobs(TrusteeId replica) {
+    return getObservation(replica).result().report().isPresent() && !lacksBlobs(replica);
   }
 
   /** Such a replica votes, but is no spare: its peers may hold the last copies of a blob. */

@@ -20,6 +20,7 @@ import org.mixvote.election.participant.Role;
 import org.mixvote.election.participant.TrusteeId;
 import org.mixvote.election.testing.ElectionDriver;
 import org.mixvote.election.testing.TestElection;
+import org.mixvote.trustee.node.NodeReport;
 import org.mixvote.trustee.node.Observation;
 import org.mixvote.trustee.node.PeerProbe;
 
@@ -54,6 +55,54 @@ class HealthReporterTest {
           .contains(
               new Margin(Threshold.DECRYPTION, Role.MIXER, state == State.READY ? 4 : 3, 3, 4));
     }
+  }
+
+  @Test
+  void votingReplicaWithAnUnreachableNodeListenerIsNoSpare() {
+    TestElection election = new TestElection(4, 1, 10);
+    BoardStatus board =
+        new BoardStatus(
+            Participation.VOTING,
+            true,
+            0,
+            0,
+            0,
+            0,
+            0,
+            0,
+            0,
+            true,
+            0,
+            false,
+            List.of(createVotingPeer(1), createVotingPeer(2), createVotingPeer(3)));
+    NodeReport report = new NodeReport("1", true, false, null, 0, false);
+    PeerProbe.Result result =
+        new PeerProbe.Result(
+            State.READY, Optional.of(report), OptionalLong.empty(), Optional.empty());
+    Map<TrusteeId, Observation> observations = new HashMap<>();
+    for (TrusteeId trustee : election.getManifest().getTrustees()) {
+      observations.put(trustee, new Observation(result, 0));
+    }
+    HealthReporter reporter =
+        new HealthReporter(
+            0, new ElectionDriver(election).getSnapshot(), board, observations, Set.of());
+    assertThat(reporter.buildHealth().margins())
+        .contains(new Margin(Threshold.VOTING, Role.REPLICA, 4, 3, 4));
+
+    observations.put(
+        TrusteeId.ofReplica(3),
+        new Observation(
+            new PeerProbe.Result(
+                State.UNREACHABLE, Optional.empty(), OptionalLong.empty(), Optional.empty()),
+            0));
+    assertThat(reporter.buildHealth().margins())
+        .contains(new Margin(Threshold.VOTING, Role.REPLICA, 3, 3, 4));
+  }
+
+  private static BoardStatus.PeerStatus createVotingPeer(int index) {
+    OptionalLong zero = OptionalLong.of(0);
+    return new BoardStatus.PeerStatus(
+        index, true, 0, Optional.of(Participation.VOTING), zero, zero, zero, false, false, 0, 0);
   }
 
   private Health buildHealth(State lateState) {

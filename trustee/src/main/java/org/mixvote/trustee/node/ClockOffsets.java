@@ -23,6 +23,13 @@ public final class ClockOffsets {
     results.forEach(
         (peer, result) ->
             result.clockOffsetMs().ifPresent(offsetMs -> offsetsMs.put(peer, offsetMs)));
+    return subtractMedian(manifest, offsetsMs);
+  }
+
+  /** Like {@link #computeOffsets}, for {@code measuredOffsetsMs} from any one clock. */
+  public static Map<TrusteeId, Long> subtractMedian(
+      Manifest manifest, Map<TrusteeId, Long> measuredOffsetsMs) {
+    Map<TrusteeId, Long> offsetsMs = new HashMap<>(measuredOffsetsMs);
     List<Long> replicaOffsetsMs =
         offsetsMs.entrySet().stream()
             .filter(entry -> !entry.getKey().isMixer())
