@@ -89,6 +89,18 @@ tests:
         eval_time: 10m
         exp_samples:
           - *heartbeat
+  - name: a mixer after the result
+    interval: 10s
+    input_series:
+      - *up
+      - *ready
+      - {series: mixvote_board_time_seconds, values: 0+0x60}
+      - {series: 'mixvote_phase{phase="finished"}', values: 1+0x60}
+    promql_expr_test:
+      - expr: *firing
+        eval_time: 10m
+        exp_samples:
+          - *heartbeat
   - name: a partition
     interval: 10s
     input_series:

@@ -103,7 +103,7 @@ groups:
           summary: The node has not caught up with the board.
           runbook: docs/runbook.md#a-replica-does-not-become-ready
       - alert: MixvoteBoardStalled
-        expr: time() - mixvote_board_time_seconds > 20 unless on (instance) mixvote_finished == 1
+        expr: time() - mixvote_board_time_seconds > 20 unless on (instance) (mixvote_finished == 1 or mixvote_phase{phase="finished"} == 1)
         for: 10s
         labels: {severity: critical}
         annotations:

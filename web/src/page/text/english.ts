@@ -151,7 +151,7 @@ export const ENGLISH = {
   "check.saved.text": "It is your current ballot. Check again after the count.",
   "check.replaced": "This ballot was replaced",
   "check.replaced.text":
-    "A later ballot with your codes counts instead. If you did not cast it, someone else has your codes: contact the election office now.",
+    "A later ballot with your codes has replaced it. If you did not cast it, someone else has your codes: contact the election office now.",
   "check.counted": "Your ballot was counted",
   "check.counted.text": "It is part of the certified result.",
   "check.notCounted": "Saved, but there was no count",

@@ -153,7 +153,7 @@ export const FRENCH: typeof ENGLISH = {
   "check.saved.text": "C’est votre bulletin actuel. Vérifiez à nouveau après le dépouillement.",
   "check.replaced": "Ce bulletin a été remplacé",
   "check.replaced.text":
-    "Un bulletin ultérieur déposé avec vos codes compte à sa place. S’il n’est pas de vous, quelqu’un connaît vos codes : contactez immédiatement le bureau électoral.",
+    "Un bulletin ultérieur déposé avec vos codes l’a remplacé. S’il n’est pas de vous, quelqu’un connaît vos codes : contactez immédiatement le bureau électoral.",
   "check.counted": "Votre bulletin a été compté",
   "check.counted.text": "Il fait partie du résultat certifié.",
   "check.notCounted": "Enregistré, mais sans dépouillement",

@@ -155,7 +155,7 @@ export const GERMAN: typeof ENGLISH = {
   "check.saved.text": "Sie ist Ihre aktuelle Stimme. Prüfen Sie nach der Auszählung erneut.",
   "check.replaced": "Diese Stimme wurde ersetzt",
   "check.replaced.text":
-    "Stattdessen zählt eine spätere Stimme mit Ihren Codes. Falls sie nicht von Ihnen stammt, kennt jemand Ihre Codes: Wenden Sie sich sofort an das Wahlamt.",
+    "Eine spätere Stimme mit Ihren Codes hat sie ersetzt. Falls sie nicht von Ihnen stammt, kennt jemand Ihre Codes: Wenden Sie sich sofort an das Wahlamt.",
   "check.counted": "Ihre Stimme wurde gezählt",
   "check.counted.text": "Sie ist Teil des bestätigten Ergebnisses.",
   "check.notCounted": "Gespeichert, aber nicht ausgezählt",

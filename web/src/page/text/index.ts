@@ -66,7 +66,9 @@ export function selectLanguage(preferredTags: readonly string[], manifest?: Mani
   languages = [...bases].flatMap(listVariants);
   language = [...preferredTags, "en"].map((tag) => findClosestTag(languages, tag)).find(Boolean)!;
   pageLanguage = preferred.find((tag): tag is PageLanguage => Object.hasOwn(MESSAGES, tag)) ?? "en";
-  locale = navigator.languages.find((tag) => getBaseLanguage(tag) === pageLanguage) ?? pageLanguage;
+  locale =
+    navigator.languages.find((tag) => getBaseLanguage(tag) === pageLanguage && parseTag(tag)) ??
+    pageLanguage;
   document.documentElement.lang = pageLanguage;
 }
 

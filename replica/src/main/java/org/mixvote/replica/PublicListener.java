@@ -89,6 +89,10 @@ final class PublicListener implements AutoCloseable {
     return certificate.map(value -> validator.computeExpiry(value.getValue().certificates()));
   }
 
+  boolean hasExpiredCertificate() {
+    return findCertificateExpiry().filter(validator.clock().instant()::isAfter).isPresent();
+  }
+
   boolean isCertificateStale() {
     return certificate.filter(ReloadedValue::isStale).isPresent();
   }

@@ -80,6 +80,13 @@ public final class ReplicaAdmin implements AdminExtension {
   }
 
   @Override
+  public Optional<String> findFinalLogProblem() {
+    return publicListener.hasExpiredCertificate()
+        ? Optional.of("the public listener's certificate has expired")
+        : Optional.empty();
+  }
+
+  @Override
   public boolean lacksBlobs() {
     return data.lacksBlobs();
   }

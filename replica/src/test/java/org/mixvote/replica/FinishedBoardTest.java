@@ -263,6 +263,26 @@ class FinishedBoardTest {
   }
 
   @Test
+  void replicaWithAnExpiredCertificateAnswersNoReceiptCheck() throws Exception {
+    installDisk(1, Disk.LATE);
+    PublicCertificate expired =
+        TestCertificates.writeFiles(
+            directory, TestCertificates.issueCertificate("127.0.0.1", 2000, 2001, null));
+    replicas.addResource(local.startReplica(1, Optional.of(expired)));
+    startReplica(0, Disk.LATE);
+
+    ElectionStatus status =
+        waitForStatus(
+            0,
+            current ->
+                current.health().nodes().stream().filter(node -> node.release() != null).count()
+                    == 2);
+
+    assertThat(Readiness.listProblems(status))
+        .containsExactly("too few replicas for receipt checks");
+  }
+
+  @Test
   @Timeout(60)
   void replicaWithoutAQuorumChecksItsShares() throws IOException {
     startReplica(0, Disk.LATE);

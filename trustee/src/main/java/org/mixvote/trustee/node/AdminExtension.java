@@ -22,6 +22,11 @@ public interface AdminExtension {
     return false;
   }
 
+  /** Returns why clients cannot use a node that serves a finished log. */
+  default Optional<String> findFinalLogProblem() {
+    return Optional.empty();
+  }
+
   /**
    * Returns whether the node has yet to confirm, since its start, that it has every logged blob.
    */

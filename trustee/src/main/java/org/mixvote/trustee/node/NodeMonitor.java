@@ -141,7 +141,7 @@ public final class NodeMonitor implements AutoCloseable {
 
   private Optional<String> findServiceProblem() {
     return extension.isServingFinalLog()
-        ? findHealthProblem()
+        ? findHealthProblem().or(extension::findFinalLogProblem)
         : findHealthProblem()
             .or(extension::findReadinessProblem)
             .or(this::findLag)
