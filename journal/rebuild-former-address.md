@@ -5,5 +5,7 @@
   `--where`; without it, another voter's `Moved` row displaced her `Active` row.
 - **Cause.** A rebuild took each voter's first row without comparing the others, and dropped excluded rows although the roll had their voters.
 - **Fix.** An issued voter's excluded row is the last choice, with a warning. Rows of the same kind that disagree are all rejected, so the import fails and the report names them.
+- **Failed.** A second tester (model) broke the first version twice. After a name change, the excluded row with the former name and address won; that is now a conflict.
+  And excluded rows entered the sample that gives the address order.
 - **Cost.** A list with such rows must be corrected before a rebuild.
-- **Tests.** `RebuildTest#refusesTwoAddressesForOneVoter` and `#usesAnExcludedRowOnlyIfItsVoterHasNoOther`.
+- **Tests.** `RebuildTest`.

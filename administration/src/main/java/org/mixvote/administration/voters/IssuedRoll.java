@@ -9,6 +9,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 import org.apache.commons.io.function.IOConsumer;
 import org.mixvote.administration.input.CsvReader;
 import org.mixvote.common.MalformedDataException;
@@ -26,6 +27,8 @@ final class IssuedRoll {
   private final AssignmentKey key;
   private final VoterColumns columns;
   private final List<Candidate> group = new ArrayList<>();
+  private final LongStream.Builder unmatchedIds = LongStream.builder();
+  private long[] sortedUnmatchedIds = {};
   private int acceptedCount;
   private long overriddenExclusionCount;
 
@@ -45,13 +48,17 @@ final class IssuedRoll {
           omitted < 1 << Math.min(cells.size(), MAXIMUM_OPTIONAL_CELL_COUNT);
           omitted++) {
         Voter voter = new Voter(id, joinName(cells, omitted), List.of(), "");
-        if (Arrays.binarySearch(sortedTags, ByteBuffer.wrap(key.computeTag(voter)).getLong())
-            >= 0) {
+        if (containsPrefix(sortedTags, key.computeTag(voter))) {
           return Optional.of(voter);
         }
       }
     }
     return Optional.empty();
+  }
+
+  /** Thread-safe. Records the id of a selected row for which {@link #findVoter} finds nobody. */
+  synchronized void recordUnmatchedRow(CsvReader.Row row) {
+    unmatchedIds.add(ByteBuffer.wrap(RowSorter.hashRow(columns, row).toBytes()).getLong());
   }
 
   /**
@@ -61,6 +68,7 @@ final class IssuedRoll {
   int filterCandidates(
       ExternalSorter candidates, ImportReport report, IOConsumer<Candidate> consumer)
       throws IOException {
+    sortedUnmatchedIds = unmatchedIds.build().sorted().toArray();
     candidates.drainRecords(
         record -> {
           Candidate candidate = new Candidate(record);
@@ -86,33 +94,51 @@ final class IssuedRoll {
     boolean isExcluded = first.getKind() == Candidate.Kind.EXCLUDED;
     if (isExcluded) {
       overriddenExclusionCount += group.size();
-      report.addWarning(
-          first.getLineNumber(),
-          "the row is excluded, but the voter is on the issued roll, so proofread the envelope");
     } else {
       group.removeIf(row -> row.getKind() == Candidate.Kind.EXCLUDED);
     }
-    Optional<Candidate> conflict =
-        group.stream()
-            .filter(
-                row ->
-                    row.getKind() == first.getKind()
-                        && !row.getPersonHash().equals(first.getPersonHash()))
-            .findFirst();
+    Optional<String> conflict = findConflict(first);
     if (conflict.isEmpty()) {
       acceptedCount++;
       consumer.accept(group.removeFirst());
+      if (isExcluded) {
+        report.addWarning(
+            first.getLineNumber(),
+            "the row is excluded, but the voter is on the issued roll; check whether to send the letter to \"%s\""
+                .formatted(String.join(", ", first.decodeVoter().listEnvelopeLines())));
+      }
     }
     for (Candidate row : group) {
       String cause =
-          conflict.isPresent()
-              ? "has different names or addresses on lines %s and %s; keep only the current row"
-                  .formatted(first.getLineNumber(), conflict.get().getLineNumber())
-              : "is a duplicate of line %s, which is accepted".formatted(first.getLineNumber());
+          conflict.orElse(
+              "is a duplicate of line %s, which is accepted".formatted(first.getLineNumber()));
       report.rejectRow(
           row.getLineNumber(), "id \"%s\" %s".formatted(row.decodeVoter().id(), cause));
     }
     group.clear();
+  }
+
+  private Optional<String> findConflict(Candidate first) {
+    if (first.getKind() == Candidate.Kind.EXCLUDED
+        && containsPrefix(
+            sortedUnmatchedIds, RowSorter.hashId(first.decodeVoter().id()).toBytes())) {
+      return Optional.of(
+          "has the issued name only in an excluded row; give its current row that name");
+    }
+    return group.stream()
+        .filter(
+            row ->
+                row.getKind() == first.getKind()
+                    && !row.getPersonHash().equals(first.getPersonHash()))
+        .findFirst()
+        .map(
+            other ->
+                "has different names or addresses on lines %s and %s; keep only the current row"
+                    .formatted(first.getLineNumber(), other.getLineNumber()));
+  }
+
+  private static boolean containsPrefix(long[] sortedPrefixes, byte[] bytes) {
+    return Arrays.binarySearch(sortedPrefixes, ByteBuffer.wrap(bytes).getLong()) >= 0;
   }
 
   /** Returns the row's id as each release reads it. An issued roll may have 1234 and 1'234.00. */

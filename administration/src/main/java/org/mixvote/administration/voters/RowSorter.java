@@ -43,12 +43,14 @@ final class RowSorter implements Closeable {
   /** Is equal for all spreadsheet forms of a valid id. */
   static Hash hashRow(VoterColumns columns, CsvReader.Row row) {
     try {
-      return Hash.compute(
-          Voter.foldId(VoterCells.parseId(columns.readCells(row, FieldName.of(VoterField.ID))))
-              .getBytes(UTF_8));
+      return hashId(VoterCells.parseId(columns.readCells(row, FieldName.of(VoterField.ID))));
     } catch (MalformedDataException _) {
       return encodeCells(row).toHash();
     }
+  }
+
+  static Hash hashId(String id) {
+    return Hash.compute(Voter.foldId(id).getBytes(UTF_8));
   }
 
   void addRow(CsvReader.Row row) throws IOException {

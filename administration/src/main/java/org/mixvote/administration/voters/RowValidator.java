@@ -223,7 +223,7 @@ final class RowValidator {
     if (parser == null) {
       List<CsvReader.Row> rows =
           batch.stream()
-              .filter(selected -> selected.structureError().isEmpty())
+              .filter(selected -> selected.structureError().isEmpty() && !selected.isExcluded())
               .map(SelectedRow::row)
               .limit(SAMPLE_SIZE)
               .toList();
@@ -250,6 +250,9 @@ final class RowValidator {
     CsvReader.Row row = selected.row();
     long lineNumber = row.firstLineNumber();
     Optional<Voter> issuedVoter = issuedRoll.flatMap(roll -> roll.findVoter(row));
+    if (issuedVoter.isEmpty()) {
+      issuedRoll.ifPresent(roll -> roll.recordUnmatchedRow(row));
+    }
     try {
       if (selected.structureError().isPresent()) {
         throw new MalformedDataException(

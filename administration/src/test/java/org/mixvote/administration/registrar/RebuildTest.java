@@ -10,6 +10,7 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.stream.Collectors;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -40,6 +41,10 @@ class RebuildTest {
       110,Voter 110,Way 10,,Active,
       111,Voter 111,Way 11,,Active,
       """;
+
+  private static final ListOptions ACTIVE_ROWS =
+      new ListOptions(
+          Map.of(), Map.of("status", List.of("Active")), List.of(), UTF_8, true, Optional.empty());
 
   @TempDir Path directory;
   private TestSetup setup;
@@ -141,14 +146,7 @@ class RebuildTest {
   void usesAnExcludedRowOnlyIfItsVoterHasNoOther() throws IOException {
     ImportSummary summary =
         rebuildDirectory(
-            LIST.replace("110,Voter", "110,Voter 110,Old Road 1,,Moved,\n110,Voter"),
-            new ListOptions(
-                Map.of(),
-                Map.of("status", List.of("Active")),
-                List.of(),
-                UTF_8,
-                true,
-                Optional.empty()));
+            LIST.replace("110,Voter", "110,Voter 110,Old Road 1,,Moved,\n110,Voter"), ACTIVE_ROWS);
 
     assertThat(summary.excludedCount()).isEqualTo(1);
     assertThat(summary.firstFindings())
@@ -159,6 +157,28 @@ class RebuildTest {
                 .voter()
                 .addressLines())
         .containsExactly("Way 10");
+  }
+
+  @Test
+  void refusesAFormerAddressBesideARowWithANewName() {
+    String rows = "110,Voter 110,Old Road 1,,Moved,\n110,New Name";
+
+    assertThatThrownBy(() -> rebuildDirectory(LIST.replace("110,Voter 110", rows), ACTIVE_ROWS))
+        .hasMessageContaining("other names");
+    assertThat(directory.resolve("report")).content(UTF_8).contains("only in an excluded row");
+  }
+
+  @Test
+  void excludedRowsDoNotChangeTheAddressOrder() throws IOException {
+    String text =
+        TestSetup.listRows().stream()
+            .map(
+                row ->
+                    row.replaceFirst(
+                        "(?s)^([^,]*,[^,]*),.*", "$1,Oak St,62701,Active\n$1,Elm St,2134,Moved"))
+            .collect(Collectors.joining("\n", "id,name,address,zip,status\n", ""));
+
+    assertThat(rebuildDirectory(text, ACTIVE_ROWS).country()).isEqualTo("US");
   }
 
   private ImportSummary rebuildDirectory(String text) throws IOException {
