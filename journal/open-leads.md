@@ -5,12 +5,11 @@ Testers (models) saw each of these once, without a control, or found it by readi
 | Area | Lead |
 | --- | --- |
 | Consensus | No receipt for 16 s without a fault, with 11 cold JVMs on 4 saturated cores |
-| Consensus | A faulty leader may log a signed postponement whose new closing time has passed |
-| Transfers | With 6 of 7 mirrors trickling, `archive` took 64, 71 and over 200 s, against 39, 67 and 69 s before hedging adapted to the link. `ServerPool.recordCongestion` counts its own hedge delays |
-| Operations | `archive` of a data directory fails if the temporary directory is `noexec`. A node of 0.1.0 shows as unreachable, not as another release |
-| Proxy | nginx sends HTML for 414 and large headers |
-| Verifiers | Over HTTP, `audit` does not name an overlong response `file.size`, as the second verifier does |
 | Certificate | An outage across the close counts only up to the closing time, as specified, even if a postponement follows |
-| Storage | Logged plaintexts or accusations that every replica has lost are not computed again, and no blob is if its author never runs again |
-| Forks | By reading, a running replica still exits if it fetches a decided block of another branch |
 | Transport | After network outages, Vert.x 5.2.3 logged "Promise already completed" from its pool's timeout, for a request that had already got a connection or failed. No effect was seen, and random timeouts and disconnects did not reproduce it |
+| Consensus | Receipts nearly stopped for 3 minutes after two trickling replicas healed, while a second cluster started on the same cores |
+| Storage | A logged blob that every replica has lost stays lost if only a faulty or absent trustee can compute it. Probes miss damaged chunks that nobody has read, and one unrecoverable blob stops `BlobReplicator`'s periodic check |
+| Operations | A node that can never start a thread again waits while it reports ready. One blocked node port raises no alert. `replica recover` does not say that a damaged survivor cannot vote. `NotReady` is silent on a finished replica that lacks blobs |
+| Admission | By calculation, a hundred networks that each send one batch of invalid ballots a minute can delay revotes on a slow replica |
+| Proxy | nginx's `limit_conn` counts whole IPv6 addresses, and no connection before its request headers |
+| Page | `waiting.nodes` is one replica's claim, but is not marked so |
