@@ -8,3 +8,5 @@
 - **Not chosen.** The notes alone: truncation removes them, and a damaged digit falsifies them.
 - **Cost.** One empty file for each postponement. A directory of 0.2.0 whose receipt has lost its notes too has no bound.
 - **Test.** `SupersededProposalTest#lettersStateTheCurrentCodeAddressAndLocalClosingTime`.
+
+A second tester (model) found that an upgraded directory got no marker until its next postponement. Any letter now writes it.

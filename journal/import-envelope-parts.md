@@ -10,3 +10,5 @@
 | `Ann Dr. Ann Lee`, `Ann Lee Lee` | A full name had to start with the first name | It may contain the first or last name anywhere. Otherwise both are printed, with a warning |
 
 **Cost.** More warnings. **Test.** `EnvelopeTest#printsTheAddress` and `#repeatsAPartOfANameOnlyWithAWarning`.
+
+**Failed.** Padding Danish codes broke the Faroese `100 Tórshavn`, as a second tester (model) found.

@@ -51,6 +51,7 @@ class ReceiptFileTest {
             receipt + encodeQuotedPrintable("<pre>" + receipt),
             receipt + "<pre>" + receipt.replace("+", "&#43;"),
             encodeQuotedPrintable(receipt + "--part\n<div>" + receipt.replace("\n", "<br>")),
+            receipt + receipt.replaceAll("(replica/\\d+ .{9})...", "$1AAA").replace("\n", "<br>"),
             "Dear Ann,\n\n" + receipt + "\n-- \nSent from my phone");
     return Stream.concat(
         texts.map(text -> text.getBytes(UTF_8)),

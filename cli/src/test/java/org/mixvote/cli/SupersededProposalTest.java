@@ -100,7 +100,8 @@ class SupersededProposalTest {
 
   private void assertDamageAdmitsNoOlderPostponement() throws IOException {
     Path storedFile = fixture.resolvePath("registrar-0/data/reissues/postponement.receipt");
-    String alteredText = Files.readString(storedFile).replace("\nindex", "\nindey");
+    String intactText = Files.readString(storedFile);
+    String alteredText = intactText.replace("\nindex", "\nindey");
     String command = REPRINT + "./outdated --postponement ./early.receipt";
     for (String text : List.of(alteredText, "")) {
       Files.writeString(storedFile, text);
@@ -115,6 +116,10 @@ class SupersededProposalTest {
     Files.delete(storedFile.resolveSibling("postponement-1"));
     Files.delete(storedFile.resolveSibling("postponement-2"));
     Files.writeString(storedFile, alteredText);
+    runCommand(command).assertFailure(1, "postponement.superseded");
+    Files.writeString(storedFile, intactText);
+    runCommand(REPRINT + "./upgraded").assertSuccess();
+    Files.writeString(storedFile, "");
     runCommand(command).assertFailure(1, "postponement.superseded");
   }
 

@@ -22,11 +22,11 @@ import org.mixvote.election.json.DocumentFiles;
  */
 public final class ReceiptFiles {
   private static final Pattern IGNORED_CHARACTERS = Pattern.compile("[^A-Za-z0-9+/=]+");
-  private static final String START = "c2sporg/tlogproofv1extra";
+  private static final String START = "c2sporg/tlogproofv1";
   private static final Pattern FIELDS =
       Pattern.compile(
           """
-          (?<entry>.+?) index (?<index>\\d{1,19}) (?<proof>(?:[^=]{43}=){0,64})
+          extra (?<entry>.+?) index (?<index>\\d{1,19}) (?<proof>(?:[^=]{43}=){0,64})
           (?<origin>mixvote/v1/[0-9a-f]{64}) (?<size>\\d{1,19}) (?<root>[^=]{43}=)
           """,
           Pattern.COMMENTS);

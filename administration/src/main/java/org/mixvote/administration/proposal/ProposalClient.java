@@ -140,7 +140,7 @@ public final class ProposalClient implements AutoCloseable {
       }
       throw new VerificationException(
           "postponement.pending",
-          "the board is down or slow. The postponement is pending at %s of %s replicas, and takes effect if the board returns before the %s closing time. Repeat this command then, for the receipt"
+          "the board is down or slow. The postponement is pending at %s of %s replicas, and takes effect if the board returns before the %s closing time, unless another pending postponement is logged first. Repeat this command then, for the receipt"
               .formatted(
                   holderCount,
                   manifest.getReplicas().size(),

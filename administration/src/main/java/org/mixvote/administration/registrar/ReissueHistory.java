@@ -131,8 +131,12 @@ public record ReissueHistory(Path directory) {
     return listFileNumbers(MARKER_PREFIX + "(\\d{1,8})").stream().mapToInt(Integer::intValue).max();
   }
 
-  public void recordPostponement(int rescheduleCount, byte[] receiptText) throws IOException {
+  public void recordRescheduleCount(int rescheduleCount) throws IOException {
     writeFile(directory.resolve(MARKER_PREFIX + rescheduleCount), new byte[0]);
+  }
+
+  public void recordPostponement(int rescheduleCount, byte[] receiptText) throws IOException {
+    recordRescheduleCount(rescheduleCount);
     writeFile(directory.resolve(POSTPONEMENT_FILE_NAME), receiptText);
   }
 

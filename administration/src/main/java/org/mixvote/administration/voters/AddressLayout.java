@@ -20,7 +20,7 @@ final class AddressLayout {
   private static final Set<String> CODE_BELOW_CITY = Set.of("BR", "GB", "IE", "ZA");
   private static final Set<String> FIVE_DIGIT_CODES =
       Set.of("DE", "ES", "FI", "FR", "IT", "MX", "US");
-  private static final Set<String> FOUR_DIGIT_CODES = Set.of("AU", "DK", "NO", "NZ", "ZA");
+  private static final Set<String> FOUR_DIGIT_CODES = Set.of("AU", "NO", "NZ", "ZA");
   private static final Pattern SHORTENED_CODE = Pattern.compile("(\\d{2,4})((?<=\\d{3}) ?\\d{4})?");
   private static final Pattern EXTENDED_ZIP_CODE = Pattern.compile("^(\\d{5}) ?(\\d{4})$");
   private static final Pattern CONVERTED_DATE =

@@ -61,6 +61,7 @@ class EnvelopeTest {
       Street;House number;City                         | Gracht;12²;Delft                     | Gracht 12²/Delft |
       Street;House number;City                         | Weg 1;1;Sion                         | Weg 1 1/Sion | printed twice
       Address;Zip;City;Country                         | Via Cavour 5;184;Roma;IT             | Via Cavour 5/00184 Roma/IT | too short
+      Address;Zip;City;Country                         | Gøta 1;100;Tórshavn;DK               | Gøta 1/100 Tórshavn/DK |
       Address;Zip;City;Country                         | 3 Elm St;800;Darwin;AU               | 3 Elm St/Darwin 0800/AU | too short
       Address;Zip;City;Country                         | 9 Elm St;9011234;San Juan;US         | 9 Elm St/San Juan 00901-1234/US | too short
       """)

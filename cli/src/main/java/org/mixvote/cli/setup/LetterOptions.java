@@ -116,6 +116,9 @@ public final class LetterOptions {
     Optional<PostponementReceipt> stored = readStoredPostponement(manifest, history);
     Optional<Path> damagedFile = history.findPostponementFile().filter(_ -> stored.isEmpty());
     int storedCount = stored.map(PostponementReceipt::getRescheduleCount).orElse(0);
+    if (storedCount > history.findRescheduleCount().orElse(0)) {
+      history.recordRescheduleCount(storedCount);
+    }
     int knownCount = Math.max(rescheduleCount, readRecordedCount(history, damagedFile));
     if (postponementFile == null) {
       if (storedCount < knownCount && format == Format.CSV) {
