@@ -211,7 +211,7 @@ public final class Trustee implements AutoCloseable {
             options.mayPostReady(),
             options.isLeaseSuspended()));
     runner.startDuty("blob-recovery", new BlobRecoveryDuty(context, board));
-    runner.startDuty("decryption", new DecryptionDuty(context));
+    runner.startDuty("decryption", new DecryptionDuty(context, board));
     runner.startDuty("aggregate-shares", new AggregateShareDuty(context));
     runner.startDuty(
         "checkpoint-persistence",

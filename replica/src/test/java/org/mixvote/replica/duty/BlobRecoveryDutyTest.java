@@ -8,8 +8,11 @@ import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import org.junit.jupiter.api.Test;
 import org.mixvote.election.entry.PlaintextsMessage;
+import org.mixvote.election.entry.ResultMessage;
 import org.mixvote.election.manifest.Timeouts;
+import org.mixvote.election.participant.TrusteeId;
 import org.mixvote.election.state.cascade.CascadeStatus;
+import org.mixvote.election.state.count.PlaintextClaim;
 import org.mixvote.election.testing.TestElection;
 import org.mixvote.tlog.blob.BlobReference;
 import org.mixvote.tlog.blob.StoredBlob;
@@ -75,6 +78,42 @@ class BlobRecoveryDutyTest extends TrusteeFixture {
 
     awaitCorrectResult();
     assertThat(board.getSnapshot().count().getClaims(0)).hasSize(1);
+  }
+
+  @Test
+  void mixersResendTheirSharesOfPlaintextsThatAreLostAfterBeingRead() throws Exception {
+    shortenRecheckInterval();
+    REPLICAS.forEach(
+        replica -> getInterceptor(replica).isWithheld = ResultMessage.class::isInstance);
+    startTrusteesExcept();
+    runVoting();
+    waitUntil(
+        () -> !getInterceptor(REPLICAS.getFirst()).getMessages(ResultMessage.class).isEmpty());
+    waitUntil(
+        () ->
+            board.getSnapshot().count().claims().stream()
+                .allMatch(claim -> MIXERS.stream().allMatch(claim::hasShare)));
+    // After the combination timeout, the mixers check the plaintexts and cache their findings.
+    expireTimeout();
+    awaitNextViews();
+    awaitNextViews();
+
+    REPLICAS.forEach(this::stopTrustee);
+    board.deleteReceivedBlobs();
+    for (PlaintextClaim claim : board.getSnapshot().count().claims()) {
+      board.deleteBlob(claim.entry().message().plaintexts().reference());
+    }
+    for (TrusteeId replica : REPLICAS) {
+      getInterceptor(replica).isWithheld = _ -> false;
+      startTrustee(replica);
+    }
+
+    waitUntil(
+        () -> {
+          expireTimeout();
+          return board.getSnapshot().getOutcome().isPresent();
+        });
+    awaitCorrectResult();
   }
 
   private void shortenRecheckInterval() {

@@ -83,6 +83,10 @@ final class InMemoryBoard {
     blobs.remove(reference);
   }
 
+  void deleteReceivedBlobs() {
+    receivedBlobs.values().forEach(Map::clear);
+  }
+
   Blob openBlob(BlobReference reference) throws IOException {
     return Optional.ofNullable(blobs.get(reference))
         .orElseThrow(() -> new IOException("blob " + reference.id() + " is not stored"));

@@ -16,6 +16,7 @@ import org.mixvote.election.manifest.Manifest;
 import org.mixvote.election.state.ElectionSnapshot;
 import org.mixvote.election.state.ceremony.Ceremony;
 import org.mixvote.election.state.time.BoardClock;
+import org.mixvote.trustee.board.TrusteeBoard;
 import org.mixvote.trustee.pipeline.DecryptionChecker;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -32,11 +33,13 @@ public final class DecryptionDuty implements Duty {
   private static final Duration UPLOAD_WAIT_TIMEOUT = Duration.ofSeconds(1);
 
   private final DutyContext context;
+  private final LostBlobUploader uploader;
   private final SortedMap<Integer, ShardDelivery> deliveries = new TreeMap<>();
   private boolean hasKeyShare = true;
 
-  public DecryptionDuty(DutyContext context) {
+  public DecryptionDuty(DutyContext context, TrusteeBoard board) {
     this.context = context;
+    this.uploader = new LostBlobUploader(context, board);
   }
 
   @Override
@@ -120,13 +123,21 @@ public final class DecryptionDuty implements Duty {
   }
 
   /** Unreadable plaintexts may be lost, and only a replica with the shares can restore them. */
-  private static boolean isShardNeeded(
+  private boolean isShardNeeded(
       DecryptionChecker checker, ElectionSnapshot snapshot, int shardIndex) {
     try {
-      return checker.needsPlaintexts(snapshot, shardIndex);
+      // The probe comes first, because a read of a lost blob blocks until its timeout.
+      return hasLostPlaintexts(snapshot, shardIndex)
+          || checker.needsPlaintexts(snapshot, shardIndex);
     } catch (UncheckedIOException exception) {
       LOGGER.warn("cannot read the plaintexts of shard {}: {}", shardIndex, exception.toString());
       return true;
     }
+  }
+
+  /** The checker reads plaintexts only once, so it cannot detect their later loss. */
+  private boolean hasLostPlaintexts(ElectionSnapshot snapshot, int shardIndex) {
+    return snapshot.count().getClaims(shardIndex).stream()
+        .anyMatch(claim -> !uploader.findLostBlobs(claim.entry().message().getBlobs()).isEmpty());
   }
 }

@@ -67,7 +67,8 @@ public final class LostBlobUploader {
     lostBlobs.forEach(this::scheduleRecheck);
   }
 
-  private List<BlobReference> findLostBlobs(List<StoredBlob> loggedBlobs) {
+  /** Returns the blobs that a quorum lacks, or none if no probe is due. */
+  List<BlobReference> findLostBlobs(List<StoredBlob> loggedBlobs) {
     List<BlobReference> references = loggedBlobs.stream().map(StoredBlob::reference).toList();
     // One computation yields all of them, so they are probed together.
     if (references.stream().noneMatch(this::isProbeDue)) {
