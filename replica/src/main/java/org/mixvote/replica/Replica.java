@@ -205,8 +205,10 @@ public final class Replica implements AutoCloseable {
     // A fork can halt the board, which then certifies no further checkpoint.
     vertx.setPeriodic(
         FORK_CHECK_INTERVAL_MS, _ -> forkAlarm.recordObservations(monitor.collectObservations()));
+    MixerExtensions extensions = HeartbeatRoute.createExtensions(manifest);
     StatusReporter reporter =
-        new StatusReporter(configuration.getReplicaIndex(), turnoutHistory, monitor);
+        new StatusReporter(
+            configuration.getReplicaIndex(), turnoutHistory, monitor, extensions::canExtendWait);
     ReplicaApi api = createApi(board, state, finalLog, forkAlarm, reporter);
     monitor.addReportRoute(api.getNodeRouter());
     addRoutes(api, data, state);
@@ -217,7 +219,7 @@ public final class Replica implements AutoCloseable {
             "/v1/entries",
             handler -> postponements.decorateHandler(handler, configuration.getReplicaIndex()));
     data.getRelay().addRoutes(api.getNodeRouter(), decorator.trustee().relay());
-    MixerExtensions extensions = HeartbeatRoute.addRoute(api.getNodeRouter(), manifest);
+    HeartbeatRoute.addRoute(api.getNodeRouter(), manifest, extensions);
     decorator.nodeRoutes().accept(api.getNodeRouter());
     PublicListener listener = startPublicListener(vertx, api, clock);
     startNodeListener(vertx, api);
@@ -246,7 +248,8 @@ public final class Replica implements AutoCloseable {
     monitor.startMonitoring(
         duties.getTrustee(),
         directory,
-        new ReplicaAdmin(board, finalLog, forkAlarm, data, status, listener, configuration));
+        new ReplicaAdmin(
+            board, finalLog, forkAlarm, data, status, extensions, listener, configuration));
     LOGGER.info(
         "replica {} of election {} serves {}",
         configuration.getReplicaIndex(),

@@ -13,6 +13,7 @@ import org.mixvote.common.Directories;
 import org.mixvote.election.participant.TrusteeId;
 import org.mixvote.replica.api.FinalLog;
 import org.mixvote.replica.data.DataService;
+import org.mixvote.replica.duty.MixerExtensions;
 import org.mixvote.replica.status.Availability;
 import org.mixvote.replica.status.BoardMetrics;
 import org.mixvote.replica.status.ReplicaClocks;
@@ -39,6 +40,7 @@ public final class ReplicaAdmin implements AdminExtension {
   private final ForkAlarm forkAlarm;
   private final DataService data;
   private final Supplier<ElectionStatus> statusSource;
+  private final MixerExtensions extensions;
   private final PublicListener publicListener;
   private final ReplicaConfiguration configuration;
 
@@ -48,6 +50,7 @@ public final class ReplicaAdmin implements AdminExtension {
       ForkAlarm forkAlarm,
       DataService data,
       Supplier<ElectionStatus> statusSource,
+      MixerExtensions extensions,
       PublicListener publicListener,
       ReplicaConfiguration configuration) {
     this.board = board;
@@ -55,6 +58,7 @@ public final class ReplicaAdmin implements AdminExtension {
     this.forkAlarm = forkAlarm;
     this.data = data;
     this.statusSource = statusSource;
+    this.extensions = extensions;
     this.publicListener = publicListener;
     this.configuration = configuration;
   }
@@ -65,6 +69,11 @@ public final class ReplicaAdmin implements AdminExtension {
    */
   public static Path getSnapshotDirectory(Path dataDirectory) {
     return dataDirectory.resolve("backup-snapshot");
+  }
+
+  @Override
+  public boolean canExtendWait(TrusteeId mixer) {
+    return extensions.canExtendWait(mixer);
   }
 
   @Override

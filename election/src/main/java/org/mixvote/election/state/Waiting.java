@@ -28,6 +28,32 @@ import org.mixvote.election.state.time.Schedule;
  * @param nextStep what happens next, in English
  */
 public record Waiting(List<TrusteeId> trustees, long sinceTimeMs, String nextStep) {
+  /**
+   * Describes the wait with knowledge that the log lacks: replicas withhold their entries for the
+   * absent mixers that satisfy {@code isExtended}, so those mixers are named instead.
+   */
+  public static Waiting describeWait(ElectionSnapshot snapshot, Predicate<TrusteeId> isExtended) {
+    Waiting waiting = of(snapshot);
+    if (snapshot.getPhase() != Phase.MIXING
+        || !isReplacementDue(snapshot.cascade().orElseThrow())) {
+      return waiting;
+    }
+    List<TrusteeId> mixers =
+        MixerReplacement.listAbsentMixers(snapshot).stream().filter(isExtended).toList();
+    return mixers.isEmpty()
+        ? waiting
+        : new Waiting(
+            mixers,
+            waiting.sinceTimeMs(),
+            "replicas wait for absent mixers until they are ready, stop sending heartbeats or have used their extensions");
+  }
+
+  private static boolean isReplacementDue(Cascade cascade) {
+    return cascade.getLease().isPresent()
+        ? MixerReplacement.isLeaseSuspendable(cascade)
+        : cascade.getPendingShuffle().isEmpty() && cascade.awaitsOnlyReplicas();
+  }
+
   static Waiting of(ElectionSnapshot snapshot) {
     Schedule schedule = snapshot.schedule();
     return switch (snapshot.getPhase()) {

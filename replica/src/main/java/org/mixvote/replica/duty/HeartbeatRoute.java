@@ -17,11 +17,16 @@ public final class HeartbeatRoute {
 
   private HeartbeatRoute() {}
 
-  /** Adds the routes to {@code router}, and returns the extensions that heartbeats obtain. */
-  public static MixerExtensions addRoute(Router router, Manifest manifest) {
+  /** Creates the extensions of a replica that is starting. */
+  public static MixerExtensions createExtensions(Manifest manifest) {
     MixerExtensions extensions = new MixerExtensions(manifest, OverdueDuty::readClockMs);
     // This replica may have missed any mixer's heartbeat while it was down.
     manifest.getCommittee(Role.MIXER).getMembers().forEach(extensions::recordHeartbeat);
+    return extensions;
+  }
+
+  /** Adds the routes that update and report {@code extensions} to {@code router}. */
+  public static void addRoute(Router router, Manifest manifest, MixerExtensions extensions) {
     router.addPost(
         HeartbeatSender.PATH,
         0,
@@ -36,7 +41,6 @@ public final class HeartbeatRoute {
         _ ->
             CompletableFuture.completedFuture(
                 Response.ofBytes(HeartbeatPoller.encodeAges(extensions.computeHeartbeatAgesMs()))));
-    return extensions;
   }
 
   private static RequestLimit createRequestLimit(String name, Manifest manifest) {

@@ -12,8 +12,8 @@ import org.mixvote.election.manifest.Manifest;
 import org.mixvote.election.participant.Role;
 import org.mixvote.election.participant.TrusteeId;
 import org.mixvote.election.state.ElectionSnapshot;
+import org.mixvote.election.state.MixerReplacement;
 import org.mixvote.election.state.cascade.Cascade;
-import org.mixvote.election.state.cascade.CascadeStatus;
 import org.mixvote.election.state.cascade.Lease;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -118,28 +118,22 @@ public final class MixerExtensions {
    * waits.
    */
   boolean trySuspendLease(ElectionSnapshot snapshot) {
-    Cascade cascade = snapshot.cascade().orElseThrow();
-    return cascade
-            .getLease()
-            .map(Lease::holder)
-            .filter(holder -> !holder.isMixer() && !hasExpiredLease(cascade, holder))
-            .isPresent()
-        && !cascade.isSecondTurnAtRisk()
+    return MixerReplacement.isLeaseSuspendable(snapshot.cascade().orElseThrow())
         && tryAwaitAbsentMixers(snapshot, mixer -> !isSilentAtQuorum(mixer, rules.graceMs()));
   }
 
-  private static boolean hasExpiredLease(Cascade cascade, TrusteeId holder) {
-    return cascade.getLeaseHistory().stream()
-        .anyMatch(granted -> granted.hasExpired() && granted.lease().holder().equals(holder));
+  /** Tells whether this replica would wait for {@code mixer} while it is absent. Uses no budget. */
+  public synchronized boolean canExtendWait(TrusteeId mixer) {
+    Extension extension = extensions.get(mixer);
+    return heartbeats.containsKey(mixer)
+        && !isSilentAtQuorum(mixer, rules.graceMs())
+        && (extension == null || extension.usedMs() < rules.computeExtensionBudgetMs());
   }
 
   private boolean tryAwaitAbsentMixers(ElectionSnapshot snapshot, Predicate<TrusteeId> isEligible) {
-    Cascade cascade = snapshot.cascade().orElseThrow();
     boolean isExtended = false;
-    for (TrusteeId mixer : manifest.getCommittee(Role.MIXER).getMembers()) {
-      if (cascade.getStatus(mixer) == CascadeStatus.ABSENT
-          && (snapshot.findCommitment(mixer).isPresent() || snapshot.admitsCommitments(Role.MIXER))
-          && isEligible.test(mixer)) {
+    for (TrusteeId mixer : MixerReplacement.listAbsentMixers(snapshot)) {
+      if (isEligible.test(mixer)) {
         isExtended |= tryExtendWait(mixer, rules.graceMs());
       }
     }

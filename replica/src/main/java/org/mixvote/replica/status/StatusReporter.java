@@ -4,6 +4,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import org.mixvote.board.state.BoardStatus;
 import org.mixvote.client.status.ElectionStatus;
@@ -31,8 +32,14 @@ public final class StatusReporter {
   private final int replicaIndex;
   private final TurnoutHistory turnoutHistory;
   private final NodeMonitor monitor;
+  private final Predicate<TrusteeId> canExtendWait;
 
-  public StatusReporter(int replicaIndex, TurnoutHistory turnoutHistory, NodeMonitor monitor) {
+  public StatusReporter(
+      int replicaIndex,
+      TurnoutHistory turnoutHistory,
+      NodeMonitor monitor,
+      Predicate<TrusteeId> canExtendWait) {
+    this.canExtendWait = canExtendWait;
     this.monitor = monitor;
     this.replicaIndex = replicaIndex;
     this.turnoutHistory = turnoutHistory;
@@ -42,7 +49,7 @@ public final class StatusReporter {
       ElectionSnapshot snapshot, BoardStatus board, Map<String, Long> counters) {
     Manifest manifest = snapshot.manifest();
     Schedule schedule = snapshot.schedule();
-    Waiting waiting = snapshot.getWaiting();
+    Waiting waiting = Waiting.describeWait(snapshot, canExtendWait);
     return new ElectionStatus(
         ElectionStatus.FORMAT_VERSION,
         manifest.getElectionId().toHex(),

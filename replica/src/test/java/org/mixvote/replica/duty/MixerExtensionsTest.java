@@ -24,6 +24,7 @@ import org.mixvote.election.participant.AddressBook;
 import org.mixvote.election.participant.MixerAddresses;
 import org.mixvote.election.participant.ReplicaAddresses;
 import org.mixvote.election.participant.TrusteeId;
+import org.mixvote.election.state.Waiting;
 import org.mixvote.election.testing.ElectionDriver;
 import org.mixvote.election.testing.TestElection;
 import org.mixvote.transport.VertxFactory;
@@ -221,7 +222,8 @@ class MixerExtensionsTest {
     driver.advanceUptime(graceMs);
     Manifest manifest = election.getManifest();
     Router router = new Router();
-    extensions = HeartbeatRoute.addRoute(router, manifest);
+    extensions = HeartbeatRoute.createExtensions(manifest);
+    HeartbeatRoute.addRoute(router, manifest, extensions);
     Vertx vertx = VertxFactory.createVertx(1);
     try {
       Address replica = allocateAddress();
@@ -263,7 +265,8 @@ class MixerExtensionsTest {
       List<ReplicaAddresses> replicas = new ArrayList<>();
       for (TrusteeId replica : Committee.ofReplicas(replicaCount).getMembers()) {
         Router router = new Router();
-        instances.add(HeartbeatRoute.addRoute(router, manifest));
+        instances.add(HeartbeatRoute.createExtensions(manifest));
+        HeartbeatRoute.addRoute(router, manifest, instances.getLast());
         Address node = allocateAddress();
         TrusteeNode.startNodeListener(vertx, manifest, election.getKey(replica), node, router);
         replicas.add(new ReplicaAddresses(URI.create("http://" + node), node, node, node, null));
@@ -289,6 +292,37 @@ class MixerExtensionsTest {
     } finally {
       vertx.close().await();
     }
+  }
+
+  @Test
+  void suspendedLeaseNamesTheMixerUntilItsBudgetEnds() {
+    grantReplicaLease();
+    assertThat(listAwaitedTrustees()).containsExactly(TrusteeId.ofReplica(0));
+
+    recordPeerReport(1, timeMs, 0);
+    recordPeerReport(2, timeMs, 0);
+    extensions.recordHeartbeat(SLOW_MIXER);
+    assertThat(listAwaitedTrustees()).containsExactly(SLOW_MIXER);
+
+    while (trySuspendLease()) {
+      assertThat(listAwaitedTrustees()).containsExactly(SLOW_MIXER);
+      timeMs += VIEW_INTERVAL_MS;
+      extensions.recordHeartbeat(SLOW_MIXER);
+    }
+    assertThat(listAwaitedTrustees()).containsExactly(TrusteeId.ofReplica(0));
+  }
+
+  @Test
+  void replicaThatWithholdsReadyIsNotAwaited() {
+    awaitAbsentMixer();
+    assertThat(listAwaitedTrustees()).containsExactly(SLOW_MIXER);
+
+    assertThat(measureWaitMs(VIEW_INTERVAL_MS)).isEqualTo(GRACE_MS);
+    assertThat(listAwaitedTrustees()).contains(TrusteeId.ofReplica(0));
+  }
+
+  private List<TrusteeId> listAwaitedTrustees() {
+    return Waiting.describeWait(driver.getSnapshot(), extensions::canExtendWait).trustees();
   }
 
   /** Closes an election in which every mixer has committed, and all but the last have shuffled. */

@@ -1,6 +1,7 @@
 package org.mixvote.trustee.node;
 
 import java.util.Optional;
+import org.mixvote.election.participant.TrusteeId;
 import org.mixvote.transport.http.Router;
 
 /** What a node reports on its admin listener besides the state of its trustee. */
@@ -31,6 +32,11 @@ public interface AdminExtension {
    * Returns whether the node has yet to confirm, since its start, that it has every logged blob.
    */
   default boolean lacksBlobs() {
+    return false;
+  }
+
+  /** Returns whether the node would wait for {@code mixer} while it is absent. */
+  default boolean canExtendWait(TrusteeId mixer) {
     return false;
   }
 

@@ -4,6 +4,7 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Locale;
 import java.util.Optional;
+import java.util.function.Predicate;
 import org.mixvote.election.participant.TrusteeId;
 import org.mixvote.election.state.ElectionSnapshot;
 import org.mixvote.election.state.Phase;
@@ -18,7 +19,11 @@ import org.mixvote.election.state.count.Count;
 final class ElectionMetrics {
   private ElectionMetrics() {}
 
-  static void collectMetrics(ElectionSnapshot snapshot, TrusteeId self, MetricSet metrics) {
+  static void collectMetrics(
+      ElectionSnapshot snapshot,
+      TrusteeId self,
+      Predicate<TrusteeId> canExtendWait,
+      MetricSet metrics) {
     for (Phase phase : Phase.values()) {
       metrics.addFlag(
           "phase",
@@ -37,7 +42,8 @@ final class ElectionMetrics {
     metrics.addCounter(
         "ballots", "Logged ballots, including replaced ones.", snapshot.turnout().ballotCount());
 
-    Waiting waiting = snapshot.getWaiting();
+    // A mixer that reports metrics is running.
+    Waiting waiting = Waiting.describeWait(snapshot, canExtendWait.or(self::equals));
     metrics.addFlag(
         "awaited",
         "Whether the election waits for this trustee.",

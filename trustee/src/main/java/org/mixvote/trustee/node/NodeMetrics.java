@@ -76,7 +76,8 @@ record NodeMetrics(
     trustee
         .findNewestSnapshot()
         .ifPresentOrElse(
-            snapshot -> ElectionMetrics.collectMetrics(snapshot, self, metrics),
+            snapshot ->
+                ElectionMetrics.collectMetrics(snapshot, self, extension::canExtendWait, metrics),
             () ->
                 ElectionMetrics.addSchedule(
                     manifest.getOpeningTime().toInstant().toEpochMilli(),
