@@ -13,6 +13,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -21,6 +22,7 @@ import org.mixvote.common.Hash;
 import org.mixvote.common.VerificationException;
 import org.mixvote.tlog.blob.Blob;
 import org.mixvote.tlog.blob.BlobDescriptor;
+import org.mixvote.tlog.blob.BlobReference;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -89,18 +91,49 @@ public final class BlobStore {
   }
 
   public Optional<BlobDescriptor> findDescriptor(Hash blobId) throws IOException {
+    return findDescriptor(blobId, _ -> {});
+  }
+
+  private Optional<BlobDescriptor> findDescriptor(
+      Hash blobId, Consumer<IOException> failureListener) throws IOException {
     return readIntactFile(
             getDescriptorFile(blobId),
             BlobDescriptor.MAXIMUM_BYTE_COUNT,
-            bytes -> Hash.compute(bytes).equals(blobId))
+            bytes -> Hash.compute(bytes).equals(blobId),
+            failureListener)
         .map(BlobDescriptor::fromBytes);
   }
 
   public Optional<byte[]> findChunk(BlobDescriptor descriptor, int chunkIndex) throws IOException {
+    return findChunk(descriptor, chunkIndex, _ -> {});
+  }
+
+  private Optional<byte[]> findChunk(
+      BlobDescriptor descriptor, int chunkIndex, Consumer<IOException> failureListener)
+      throws IOException {
     return readIntactFile(
         getChunkFile(descriptor, chunkIndex),
         descriptor.getChunkByteCount(chunkIndex),
-        bytes -> descriptor.matchesChunk(chunkIndex, bytes));
+        bytes -> descriptor.matchesChunk(chunkIndex, bytes),
+        failureListener);
+  }
+
+  /**
+   * Reads a blob, and returns false if a file is absent or damaged.
+   *
+   * @throws IOException if a file is unreadable, so that the answer is unknown
+   */
+  public boolean verifyBlob(BlobReference reference) throws IOException {
+    List<IOException> failures = new ArrayList<>();
+    Optional<BlobDescriptor> descriptor = findDescriptor(reference.id(), failures::add);
+    boolean isIntact = descriptor.isPresent() && descriptor.get().getReference().equals(reference);
+    for (int index = 0; isIntact && index < descriptor.get().getChunkCount(); index++) {
+      isIntact = findChunk(descriptor.get(), index, failures::add).isPresent();
+    }
+    if (!failures.isEmpty()) {
+      throw new IOException("cannot read " + getBlobDirectory(reference.id()), failures.getFirst());
+    }
+    return isIntact;
   }
 
   /** Reads every stored chunk, and returns the indexes of those that are absent or damaged. */
@@ -164,7 +197,11 @@ public final class BlobStore {
   }
 
   private Optional<byte[]> readIntactFile(
-      Path file, int maximumByteCount, Predicate<byte[]> isIntact) throws IOException {
+      Path file,
+      int maximumByteCount,
+      Predicate<byte[]> isIntact,
+      Consumer<IOException> failureListener)
+      throws IOException {
     String fault = "does not match its hash";
     try {
       if (Files.size(file) <= maximumByteCount) {
@@ -179,6 +216,7 @@ public final class BlobStore {
     } catch (ClosedChannelException interruption) {
       throw interruption;
     } catch (IOException readFailure) {
+      failureListener.accept(readFailure);
       fault = "cannot be read: " + readFailure;
     }
     // Clients choose the blob id, so a path that does not exist must take no memory.

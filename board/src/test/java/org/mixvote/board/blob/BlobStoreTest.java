@@ -86,6 +86,26 @@ class BlobStoreTest {
   }
 
   @Test
+  void verificationDistinguishesAnUnreadableFileFromAnAbsentOrDamagedOne() throws IOException {
+    BlobStore store = BlobStore.open(directory);
+    for (String name : List.of("descriptor", "1")) {
+      store.writeBlob(blob);
+      Path file = directory.resolve(descriptor.getId().toHex(), name);
+      byte[] bytes = Files.readAllBytes(file);
+
+      TestDisks.makeUnreadable(file);
+      assertThatThrownBy(() -> store.verifyBlob(blob.getReference()))
+          .isInstanceOf(IOException.class);
+      Files.delete(file);
+      assertThat(store.verifyBlob(blob.getReference())).isFalse();
+      Files.write(file, new byte[] {1});
+      assertThat(store.verifyBlob(blob.getReference())).isFalse();
+      Files.write(file, bytes);
+      assertThat(store.verifyBlob(blob.getReference())).isTrue();
+    }
+  }
+
+  @Test
   void filesThatCannotBeOpenedAreRewritten() throws IOException {
     BlobStore.open(directory).writeBlob(blob);
     for (String name : List.of("descriptor", "1")) {

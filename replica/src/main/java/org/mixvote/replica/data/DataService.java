@@ -168,6 +168,11 @@ public final class DataService implements ReplicaBlobs, AutoCloseable {
     }
   }
 
+  @Override
+  public boolean verifyLocalBlob(BlobReference reference) throws IOException {
+    return store.verifyBlob(reference);
+  }
+
   /** Waits for running requests, so that the caller can close the log afterwards. */
   @Override
   public void close() {

@@ -32,4 +32,7 @@ public interface ReplicaBlobs {
 
   /** Tells whether the local store has every file of a blob, which the log need not name. */
   boolean hasLocalBlob(BlobReference reference);
+
+  /** Like {@link #hasLocalBlob}, but reads every file, and throws if one is unreadable. */
+  boolean verifyLocalBlob(BlobReference reference) throws IOException;
 }

@@ -1,10 +1,14 @@
 package org.mixvote.replica.duty;
 
 import java.io.IOException;
+import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.Consumer;
+import java.util.stream.Collectors;
 import org.mixvote.common.VerificationException;
 import org.mixvote.election.entry.AccusationMessage;
 import org.mixvote.election.entry.DecryptionShareMessage;
@@ -31,6 +35,8 @@ final class AccusationDuty implements Duty {
   private final Consumer<Boolean> completionListener;
   private final Map<TrusteeId, AccusationMessage> accusations = new HashMap<>();
 
+  private record OmittedShard(Logged<DecryptionShareMessage> share, int index) {}
+
   /**
    * @param completionListener is told, after each pass that follows the result, whether every
    *     received shard is valid or its author has a logged accusation
@@ -45,14 +51,27 @@ final class AccusationDuty implements Duty {
   @Override
   public void handleSnapshot(ElectionSnapshot snapshot) throws IOException, InterruptedException {
     boolean hasPendingAccusation = false;
+    List<OmittedShard> omittedShards = new ArrayList<>();
     for (int shardIndex = 0; shardIndex < snapshot.getShards().size(); shardIndex++) {
-      for (Logged<DecryptionShareMessage> share : receivedShares.listShares(snapshot, shardIndex)) {
-        if (isCheckDue(snapshot, share, shardIndex)) {
+      Set<TrusteeId> senders =
+          receivedShares.listShares(snapshot, shardIndex).stream()
+              .map(Logged::author)
+              .collect(Collectors.toSet());
+      for (Logged<DecryptionShareMessage> share : snapshot.count().shares()) {
+        if (!senders.contains(share.author())) {
+          omittedShards.add(new OmittedShard(share, shardIndex));
+        } else if (isCheckDue(snapshot, share, shardIndex)) {
           hasPendingAccusation |= accuseIfInvalid(snapshot, share, shardIndex);
         }
       }
     }
     if (snapshot.getOutcome().isPresent()) {
+      // Last, so that an unreadable shard delays no other accusation.
+      for (OmittedShard shard : omittedShards) {
+        if (receivedShares.hasIntactShard(shard.share(), shard.index())) {
+          hasPendingAccusation |= accuseIfInvalid(snapshot, shard.share(), shard.index());
+        }
+      }
       completionListener.accept(!hasPendingAccusation);
     }
   }

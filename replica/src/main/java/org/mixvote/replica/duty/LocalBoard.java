@@ -86,6 +86,10 @@ public final class LocalBoard implements TrusteeBoard {
     return data.sendBlob(replicaIndex, blob);
   }
 
+  boolean verifyLocalBlob(BlobReference reference) throws IOException {
+    return data.verifyLocalBlob(reference);
+  }
+
   boolean hasLocalBlob(BlobReference reference) {
     return data.hasLocalBlob(reference);
   }

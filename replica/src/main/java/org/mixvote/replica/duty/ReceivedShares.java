@@ -1,5 +1,6 @@
 package org.mixvote.replica.duty;
 
+import java.io.IOException;
 import java.util.List;
 import org.mixvote.crypto.records.RecordSource;
 import org.mixvote.election.entry.DecryptionShareMessage;
@@ -14,6 +15,11 @@ record ReceivedShares(LocalBoard board) {
     return snapshot.count().shares().stream()
         .filter(share -> board.hasLocalBlob(share.message().shards().get(shardIndex).points()))
         .toList();
+  }
+
+  /** Also finds a shard that {@link #listShares} omits after a failed read, or throws. */
+  boolean hasIntactShard(Logged<DecryptionShareMessage> share, int shardIndex) throws IOException {
+    return board.verifyLocalBlob(share.message().shards().get(shardIndex).points());
   }
 
   RecordSource openPoints(Logged<DecryptionShareMessage> share, int shardIndex) {

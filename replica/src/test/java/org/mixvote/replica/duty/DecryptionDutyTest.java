@@ -166,6 +166,29 @@ class DecryptionDutyTest extends TrusteeFixture {
   }
 
   @Test
+  void falseShardNamesItsAuthorAfterAFailedRead() throws Exception {
+    CompletableFuture<Void> shardRelease = logFalseShareAndDelayItsShards(_ -> false);
+    assertThat(awaitCorrectResult().misconduct()).isEmpty();
+    TrusteeId recipient = REPLICAS.getLast();
+    stopTrustee(recipient);
+    shareChecks.remove(recipient);
+    board
+        .getSnapshot()
+        .count()
+        .findShare(MIXERS.getLast())
+        .orElseThrow()
+        .message()
+        .shards()
+        .forEach(shard -> board.failedReads.add(shard.points()));
+
+    shardRelease.complete(null);
+    startTrustee(recipient);
+
+    waitUntil(() -> shareChecks.getOrDefault(recipient, false));
+    assertLastMixerIsNamed();
+  }
+
+  @Test
   void falseShardThatNoCombinationNeedsIsPublishedWhileTheCountIsStalled() throws Exception {
     CompletableFuture<Void> shardRelease =
         logFalseShareAndDelayItsShards(ResultMessage.class::isInstance);

@@ -37,6 +37,9 @@ final class InMemoryBoard {
   private final Map<BlobReference, Blob> blobs = new ConcurrentHashMap<>();
   private final Map<TrusteeId, Map<BlobReference, Blob>> receivedBlobs = new ConcurrentHashMap<>();
 
+  /** The received blobs that count as missing, because their latest read failed. */
+  final Set<BlobReference> failedReads = ConcurrentHashMap.newKeySet();
+
   InMemoryBoard(TestElection election) {
     this.election = election;
     this.driver = new ElectionDriver(election);
@@ -136,7 +139,7 @@ final class InMemoryBoard {
     @Override
     public BlobReader getBlobReader() {
       return reference ->
-          hasLocalBlob(reference)
+          received.containsKey(reference)
               ? Objects.requireNonNull(received.get(reference))
               : openBlob(reference);
     }
@@ -167,6 +170,11 @@ final class InMemoryBoard {
 
     @Override
     public boolean hasLocalBlob(BlobReference reference) {
+      return received.containsKey(reference) && !failedReads.contains(reference);
+    }
+
+    @Override
+    public boolean verifyLocalBlob(BlobReference reference) {
       return received.containsKey(reference);
     }
   }
