@@ -124,10 +124,16 @@ public final class BallotVerificationQueue {
     startWorker();
   }
 
+  /** In a full queue, {@code task} displaces a heavier client's or is refused. */
   private static void enqueueTask(Task task, FairShareTable<Task> queue, int capacity) {
     discardExpiredTasks(queue);
     if (!queue.tryAddRequestItem(task.clientId(), task, capacity)) {
-      task.result()
+      Task refused = queue.findItemOfHeavierClient(task.clientId()).orElse(task);
+      if (queue.removeItem(refused)) {
+        queue.addItem(task.clientId(), task);
+      }
+      refused
+          .result()
           .completeExceptionally(
               new HttpStatusException(
                   503, "overloaded", capacity + " ballots of this priority await verification"));

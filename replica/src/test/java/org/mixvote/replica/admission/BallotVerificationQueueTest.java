@@ -107,6 +107,25 @@ class BallotVerificationQueueTest {
   }
 
   @Test
+  void ballotFromASuspectNetworkDisplacesOneOfAFlood() {
+    for (int address = 1; address <= 2; address++) {
+      var _ = verifyBallotFromAddress(INVALID_BALLOT, address);
+    }
+    workers.remove().run();
+    var flood =
+        Stream.generate(() -> verifyBallotFromAddress(INVALID_BALLOT, 1))
+            .limit(SUSPECT_QUEUE_CAPACITY)
+            .toList();
+
+    var valid = verifyBallotFromAddress(FIRST_BALLOT, 3);
+    workers.remove().run();
+
+    assertThat(valid).isCompletedWithValue(Optional.empty());
+    assertThat(batches.get(1)).contains(FIRST_BALLOT);
+    assertThat(flood).filteredOn(CompletableFuture::isCompletedExceptionally).hasSize(1);
+  }
+
+  @Test
   void reportsLocalFailureAsErrorAndKeepsItsWorker() {
     var failed = verifyBallot(new byte[0], false, "a");
     workers.remove().run();
