@@ -47,6 +47,10 @@ public final class ConnectionTable {
 
   private final ConnectionLimits limits;
   private final FairShareTable<Connection> handshaking = new FairShareTable<>();
+
+  /** The subset of {@link #handshaking} that the handshake limit may evict. */
+  private final FairShareTable<Connection> evictableHandshakes = new FairShareTable<>();
+
   private final FairShareTable<Connection> idle = new FairShareTable<>();
   private final FairShareTable<Connection> busy = new FairShareTable<>();
   private final List<State> states =
@@ -112,7 +116,7 @@ public final class ConnectionTable {
 
   synchronized void addConnection(Connection connection, ClientId client) {
     if (handshaking.countItems() >= limits.maximumHandshakeCount()) {
-      evictConnection(handshaking.findHeaviestItem().orElseThrow(), Refusal.HANDSHAKE_LIMIT);
+      evictHandshake();
     } else if (handshaking.countItems() + idle.countItems() + busy.countItems()
         >= limits.maximumCount()) {
       if (isOrdinaryLoad()) {
@@ -122,6 +126,7 @@ public final class ConnectionTable {
       }
     }
     handshaking.addItem(client, connection);
+    evictableHandshakes.addItem(client, connection);
   }
 
   /** Makes room for one more connection of {@code key}, at the expense of that key alone. */
@@ -155,6 +160,7 @@ public final class ConnectionTable {
   }
 
   synchronized boolean removeConnection(Connection connection) {
+    evictableHandshakes.removeItem(connection);
     return busy.removeItem(connection)
         || idle.removeItem(connection)
         || handshaking.removeItem(connection);
@@ -171,6 +177,17 @@ public final class ConnectionTable {
             .allMatch(
                 state ->
                     state.connections().countItemsOfHeaviestNetwork() <= maximumCountPerNetwork);
+  }
+
+  /**
+   * Evicts from the newer half of the handshakes. The older half can finish at any arrival rate, so
+   * retries cannot sustain an overload. If it stalls, the newer half still admits every client.
+   */
+  private void evictHandshake() {
+    while (evictableHandshakes.countItems() > Math.ceilDiv(limits.maximumHandshakeCount(), 2)) {
+      evictableHandshakes.removeItem(evictableHandshakes.findOldestItem().orElseThrow());
+    }
+    evictConnection(evictableHandshakes.findHeaviestItem().orElseThrow(), Refusal.HANDSHAKE_LIMIT);
   }
 
   private void evictHeaviestConnection() {

@@ -1,0 +1,74 @@
+package org.mixvote.transport.admission;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.Stream;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Checks that handshakes finish while a {@link ConnectionTable} is at its handshake limit. */
+class HandshakeLimitTest {
+  private static final int HANDSHAKE_LIMIT = 320;
+
+  private final ConnectionTable table =
+      new ConnectionTable(
+          new ConnectionLimits(2 * HANDSHAKE_LIMIT, HANDSHAKE_LIMIT, 1, Duration.ZERO));
+  private int connectionCount;
+
+  /** Each tick brings 10 clients. A handshake takes 10 ticks, after which a failure is retried. */
+  @ParameterizedTest
+  @ValueSource(ints = {1, 50, Integer.MAX_VALUE})
+  void retriesOfABurstCease(int networkCount) {
+    List<List<MockConnection>> pendingByTick = new ArrayList<>();
+    for (int tick = 0; tick < 10; tick++) {
+      pendingByTick.add(openConnections(80, networkCount));
+    }
+
+    for (int tick = 0; tick < 200; tick++) {
+      List<MockConnection> finished = pendingByTick.removeFirst();
+      finished.forEach(table::removeConnection);
+      long retryCount = finished.stream().filter(connection -> connection.isAborted).count();
+      pendingByTick.add(openConnections(10 + retryCount, networkCount));
+    }
+
+    assertThat(pendingByTick).extracting(List::size).containsOnly(10);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 50, Integer.MAX_VALUE})
+  void stalledHandshakesExcludeNoNewClient(int networkCount) {
+    openConnections(3 * HANDSHAKE_LIMIT, networkCount);
+
+    MockConnection voter = openConnection("voter");
+    openConnections(HANDSHAKE_LIMIT / 2 - 1, networkCount);
+
+    assertThat(voter.isAborted).isFalse();
+    assertThat(table.getRefusalCounts())
+        .containsEntry("handshake_limit", (long) connectionCount - HANDSHAKE_LIMIT);
+  }
+
+  private List<MockConnection> openConnections(long count, int networkCount) {
+    return Stream.generate(() -> openConnection("network " + connectionCount % networkCount))
+        .limit(count)
+        .toList();
+  }
+
+  private MockConnection openConnection(String network) {
+    MockConnection connection = new MockConnection();
+    table.addConnection(connection, ClientId.ofName(network));
+    connectionCount++;
+    return connection;
+  }
+
+  private static final class MockConnection implements ConnectionTable.Connection {
+    private boolean isAborted;
+
+    @Override
+    public void abortConnection() {
+      isAborted = true;
+    }
+  }
+}
