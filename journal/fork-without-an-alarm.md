@@ -23,3 +23,6 @@ Believing the late replica's word: one Byzantine replica could then stop the cas
 serves the status, but no `/checkpoint`, as in any outage; the evidence is in each `fork-evidence/`.
 
 **Tests.** `ForkDetectorTest`, `BoardTest#runningReplicasGetEvidenceFromALateReplicaOfALongerFork`, `ForkAlarmTest#replicaOfAHaltedBoardActsOnReportedForks`.
+
+**Open.** A second tester (model) restarted an alarmed replica beside one of the other branch. It exited, as every starting replica with a conflict does, although the runbook
+says that it keeps serving. An earlier build also stays disconnected, since each new link repeats the proof.

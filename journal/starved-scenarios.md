@@ -25,4 +25,7 @@ the queue. By the age of 26 s, its event loops had run for 2.9 s and queued for 
 a core beside the other JVMs. The largest warm-up, that of the kernels, used 0.4 s in the other restarted replica. By reading, the only waits on this path are a redial
 after at most 500 ms, and 100 ms between block responses. Nothing was changed.
 
+`forty-mixers-power-loss` failed on 6 and on 8 cores. On 8, the two replicas needed about 24 s to start, and one voted about 3 s late. Another run sampled all threads every 10 s. After the
+power loss, its 17 new JVMs spent about 15 s mostly in their main threads and compilers. Then the event loops of all 47 nodes took half of the CPU time. Their handshakes are the suspect.
+
 **Left.** A flooding replica's ballots pass the cryptographic checks before the state rejects them, and so keep up to two threads of each peer busy.

@@ -10,3 +10,5 @@ In the rerun the adopter returned without damage, and receipts resumed.
 **Cost.** One fsync for each database file at a start.
 
 **Test.** `CopiedStoreTest`.
+
+The first version opened every entry, so an editor's unreadable file or link stopped the start, as a second tester (model) found. Those are now skipped.

@@ -185,7 +185,8 @@ public final class DurableFiles {
         : failure;
   }
 
-  private static void syncPath(Path path) throws IOException {
+  /** Makes one file or directory durable. */
+  public static void syncPath(Path path) throws IOException {
     try (FileChannel channel = FileChannel.open(path, READ)) {
       channel.force(true);
     } catch (IOException exception) {

@@ -58,7 +58,13 @@ final class BoardDirectory implements AutoCloseable {
    */
   void syncDatabase() throws IOException {
     if (Files.isDirectory(getDatabasePath())) {
-      DurableFiles.syncTree(getDatabasePath());
+      for (Path file : Directories.listFiles(getDatabasePath())) {
+        // RocksDB itself reports an unreadable file that it needs.
+        if (Files.isReadable(file)) {
+          DurableFiles.syncPath(file);
+        }
+      }
+      DurableFiles.syncDirectory(getDatabasePath());
       DurableFiles.syncDirectory(path);
       DurableFiles.syncDirectory(Objects.requireNonNull(path.toAbsolutePath().getParent()));
     }

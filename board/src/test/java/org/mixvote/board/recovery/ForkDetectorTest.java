@@ -12,6 +12,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import org.mixvote.board.core.ReplicaCore;
 import org.mixvote.board.message.Block;
 import org.mixvote.board.message.BlockResponse;
@@ -113,6 +114,23 @@ class ForkDetectorTest {
 
     assertThat(core.getStatus().participation().isCaughtUp()).isFalse();
     assertThatThrownBy(this::expireTimers).hasMessageContaining("log.fork");
+  }
+
+  @Test
+  @ExpectedToFail("a conflict stops every replica that has not caught up since its start")
+  void restartedReplicaWithAForkProofKeepsRunning() {
+    deliverBlocks(CONFLICTING_BLOCK);
+    deliverMessage(
+        1,
+        new ForkProof(
+            certifyCheckpoint(1, OTHER_ROOT),
+            certifyCheckpoint(1, FIRST_ROOT),
+            FIRST_ROOT,
+            List.of()));
+
+    expireTimers();
+
+    assertThat(core.findFork()).isPresent();
   }
 
   @Test

@@ -3,6 +3,7 @@ package org.mixvote.board.storage;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import jdk.jfr.Recording;
@@ -25,6 +26,7 @@ class CopiedStoreTest {
     Board.initialize(directory.resolve("original"), identity, 0);
     Directories.copyDirectory(directory.resolve("original"), copy);
     List<Path> copiedFiles = Directories.listFiles(database);
+    Files.createSymbolicLink(database.resolve(".#LOG"), directory.resolve("missing"));
     Path recordingFile = directory.resolve("syncs.jfr");
 
     try (Recording recording = new Recording()) {
