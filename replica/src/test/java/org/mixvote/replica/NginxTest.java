@@ -24,6 +24,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.condition.EnabledIfEnvironmentVariable;
 import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import org.mixvote.client.receipt.ReceiptCheck;
 import org.mixvote.client.receipt.ReceiptChecker;
 import org.mixvote.client.receipt.ReceiptStatus;
@@ -146,6 +147,20 @@ class NginxTest {
     assertApiError("TRACE / HTTP/1.0\r\nContent-Length: 1000000", 405, "method_not_allowed");
     assertApiError("GET //error HTTP/1.0", 502, "unreachable");
     assertApiError("GET /%2Ferror HTTP/1.0", 502, "unreachable");
+  }
+
+  @Test
+  @ExpectedToFail("the configuration has no error page for 412")
+  void letsBrowsersReadAFailedPrecondition() throws IOException {
+    startUpstream(
+        "/v1/status",
+        _ ->
+            CompletableFuture.completedFuture(
+                Response.ofBytes(new byte[1]).withHeader("cache-control", "max-age=60")));
+    requestPath("/v1/status").join();
+
+    assertThat(sendPlainRequest("GET /v1/status HTTP/1.0\r\nIf-Match: \"x\""))
+        .doesNotContain("text/html");
   }
 
   @Test

@@ -13,12 +13,14 @@ import io.vertx.core.http.HttpVersion;
 import io.vertx.core.json.JsonObject;
 import java.net.Socket;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 @Timeout(120)
 class InvalidRequestTest {
@@ -62,6 +64,23 @@ class InvalidRequestTest {
     assertThat(result.getKey().getHeader("access-control-allow-origin")).isEqualTo("*");
     assertThat(new JsonObject(result.getValue()).getString("error")).isEqualTo(errorCode);
     client.close().await();
+  }
+
+  @Test
+  @ExpectedToFail("the listener sends no interim response")
+  void clientThatExpectsContinueIsAskedForItsBody() throws Exception {
+    server.router.addPost(
+        "/upload",
+        1,
+        new RequestLimit("upload", 1, 1),
+        _ -> CompletableFuture.completedFuture(Response.ofNoContent()));
+    Socket socket = server.connectSocket("127.0.0.1");
+    socket.setSoTimeout(2000);
+
+    assertThat(
+            TestListener.requestHead(
+                socket, "POST /upload", "Expect: 100-continue\r\nContent-Length: 1"))
+        .startsWith("HTTP/1.1 100");
   }
 
   @Test
