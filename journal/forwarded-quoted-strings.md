@@ -6,6 +6,8 @@
 
 **Fix.** Both splits skip quoted strings. They scan from the end, since the start of the header is the client's, and can have an unclosed quote.
 
+**Failed.** At first, an unpaired quote in `host` made the value of `for` run past its semicolon, so each proxy connection counted as a client. A second tester (model) found that.
+
 **Cost.** None. A proxy that copies a quote without escaping it writes a valid header with the client's values, which no reader can detect.
 
 **Test.** `TrustedProxiesTest#clientIsTheLastUntrustedHop`.

@@ -24,7 +24,7 @@ import org.mixvote.common.MalformedDataException;
 public record TrustedProxies(List<Predicate<InetAddress>> networks, Header header) {
   public static final TrustedProxies NONE = new TrustedProxies(List.of(), Header.X_FORWARDED_FOR);
 
-  private static final Pattern FOR_PARAMETER = Pattern.compile("(?i)\\s*for=\"?([^\"]*)");
+  private static final Pattern FOR_PARAMETER = Pattern.compile("(?i)\\s*for=\"?([^\";]*)");
   private static final Pattern ADDRESS_WITH_PORT =
       Pattern.compile("^(?:\\[([^\\]]*)]|([0-9.]+))(?::[\\w.-]+)?$");
 

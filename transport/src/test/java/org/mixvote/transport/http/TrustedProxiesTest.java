@@ -44,6 +44,7 @@ class TrustedProxiesTest {
       FORWARDED | 127.5.0.1 | Forwarded: for=192.0.2.1;host="a,for=203.0.113.9" | 192.0.2.1
       FORWARDED | 127.5.0.1 | Forwarded: host="a;for=203.0.113.9";for=192.0.2.1 | 192.0.2.1
       FORWARDED | 127.5.0.1 | Forwarded: for=192.0.2.1;host="a,for=203.0.113.9;\\"\\\\" | 192.0.2.1
+      FORWARDED | 127.5.0.1 | Forwarded: for=192.0.2.1;proto=https;host="a"b" | 192.0.2.1
       PROXY_PROTOCOL | 127.6.0.1 | X-Forwarded-For: 192.0.2.1 | 127.6.0.1
       """)
   void clientIsTheLastUntrustedHop(
