@@ -12,3 +12,4 @@ In the rerun the adopter returned without damage, and receipts resumed.
 **Test.** `CopiedStoreTest`.
 
 The first version opened every entry, so an editor's unreadable file or link stopped the start, as a second tester (model) found. Those are now skipped.
+The second version descended into `lost+found`, and not into a linked database, as a third tester (model) found. The sync now lists only the directory itself.

@@ -3,6 +3,7 @@ package org.mixvote.board.storage;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
 import java.nio.channels.OverlappingFileLockException;
+import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
@@ -58,10 +59,12 @@ final class BoardDirectory implements AutoCloseable {
    */
   void syncDatabase() throws IOException {
     if (Files.isDirectory(getDatabasePath())) {
-      for (Path file : Directories.listFiles(getDatabasePath())) {
-        // RocksDB itself reports an unreadable file that it needs.
-        if (Files.isReadable(file)) {
-          DurableFiles.syncPath(file);
+      try (DirectoryStream<Path> files = Files.newDirectoryStream(getDatabasePath())) {
+        for (Path file : files) {
+          // RocksDB has no subdirectory, and itself reports an unreadable file that it needs.
+          if (Files.isRegularFile(file) && Files.isReadable(file)) {
+            DurableFiles.syncPath(file);
+          }
         }
       }
       DurableFiles.syncDirectory(getDatabasePath());

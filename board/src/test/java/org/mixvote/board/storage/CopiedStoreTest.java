@@ -10,7 +10,7 @@ import jdk.jfr.Recording;
 import jdk.jfr.consumer.RecordingFile;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.mixvote.board.Board;
 import org.mixvote.board.testing.ReplicaKeys;
 import org.mixvote.common.Directories;
@@ -18,8 +18,9 @@ import org.mixvote.tlog.LogIdentity;
 
 class CopiedStoreTest {
   @ParameterizedTest
-  @ValueSource(booleans = {true, false})
-  void adoptedOrMovedCopyIsSynced(boolean isAdopted, @TempDir Path directory) throws IOException {
+  @CsvSource({"true, false", "false, false", "false, true"})
+  void adoptedOrMovedCopyIsSynced(boolean isAdopted, boolean isLinked, @TempDir Path directory)
+      throws IOException {
     LogIdentity identity = new ReplicaKeys(4, "log").getIdentity();
     Path copy = directory.resolve("copy");
     Path database = BoardDirectory.getDatabasePath(copy);
@@ -27,6 +28,9 @@ class CopiedStoreTest {
     Directories.copyDirectory(directory.resolve("original"), copy);
     List<Path> copiedFiles = Directories.listFiles(database);
     Files.createSymbolicLink(database.resolve(".#LOG"), directory.resolve("missing"));
+    if (isLinked) {
+      Files.createSymbolicLink(database, Files.move(database, directory.resolve("volume")));
+    }
     Path recordingFile = directory.resolve("syncs.jfr");
 
     try (Recording recording = new Recording()) {
