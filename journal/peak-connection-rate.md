@@ -43,3 +43,9 @@ The guess that eviction closes new connections was wrong for random networks, bu
 A first attempt with six cold replicas on 2 cores showed only their saturation. No run had network delay.
 
 With the eviction fix and a tenth of the voters behind carriers, seven saturated replicas on 5 cores took up to 150 whole voters a second. All 6,300 got a receipt and were counted; 332 requests needed a retry.
+
+## The full rate again
+
+`aa474b36` ran once on 32 cores: 8 for replica 0, 2 for each other replica, and 12 for the generator. A tenth of the voters were behind two carriers. After a ramp, 2,500 a second
+arrived for 50 s. All 166,968 got receipts and were counted, and no request failed. At that rate a cast's p99 was at most 527 ms, and the generator's lag at most 20 ms.
+Only replica 0 got new connections, and there was no network delay or fault. Both the product and the generator had changed, so the run does not show which caused the earlier failure.

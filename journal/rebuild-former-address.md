@@ -9,3 +9,4 @@
   And excluded rows entered the sample that gives the address order.
 - **Cost.** A list with such rows must be corrected before a rebuild.
 - **Tests.** `RebuildTest`.
+- **Open.** A third tester (model) excluded the renamed row too, and the former row won, with a warning. `selectRow` drops such a row before its id is recorded. If all rows are excluded, the sample is empty.
