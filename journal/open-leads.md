@@ -13,3 +13,5 @@ Testers (models) saw each of these once, without a control, or found it by readi
 | Admission | By calculation, a hundred networks that each send one batch of invalid ballots a minute can delay revotes on a slow replica |
 | Proxy | nginx's `limit_conn` counts whole IPv6 addresses, and no connection before its request headers |
 | Page | `waiting.nodes` is one replica's claim, but is not marked so |
+| Recovery | On 4 saturated cores, almost no new voter was saved after a power loss of all nodes |
+| Alerts | While replicas waited for a mixer that stalled at its start, no node reported `awaited` |
