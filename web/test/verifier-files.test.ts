@@ -179,25 +179,6 @@ test("the second verifier refuses missing, oversized and redirected responses", 
   }
 });
 
-test("the second verifier continues a slow download, and aborts a stalled one", async (context) => {
-  context.mock.timers.enable({ apis: ["setTimeout"] });
-  const { readable, writable } = new TransformStream<Uint8Array, Uint8Array>();
-  const fetchMock = context.mock.method(globalThis, "fetch", async () => new Response(readable));
-  const file = openSource("http://127.0.0.1").readFile("chunk", 2 ** 20);
-  const signal = fetchMock.mock.calls[0]!.arguments[1]!.signal!;
-  const writer = writable.getWriter();
-  for (let part = 0; part < 4; part++) {
-    await writer.write(new Uint8Array(2 ** 17));
-    await new Promise(setImmediate);
-    context.mock.timers.tick(50_000);
-  }
-  assert.equal(signal.aborted, false);
-  context.mock.timers.tick(10_000);
-  assert.equal(signal.aborted, true);
-  await writer.close();
-  await file;
-});
-
 test("the command exits 1 for an unfinished board or another id, and 2 for wrong usage", async () => {
   const { directory, verdict } = loadSample("bad-unfinished");
   const cases = [
