@@ -13,6 +13,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
@@ -180,7 +181,9 @@ class NodeHealthTest {
               status ->
                   status.replica().connectedPeerIndexes().size() == 3
                       && getNode(status, TrusteeId.ofReplica(0)).voting()
-                      && getNode(status, TrusteeId.ofReplica(1)).state() != State.UNREACHABLE
+                      && IntStream.range(1, 4)
+                          .mapToObj(index -> getNode(status, TrusteeId.ofReplica(index)))
+                          .allMatch(node -> node.release() != null)
                       && getNode(status, TrusteeId.ofReplica(1)).voting());
       assertThat(getNode(stalled, TrusteeId.ofReplica(2)).voting()).isFalse();
       assertThat(stalled.health().margins())
