@@ -18,7 +18,9 @@ import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import org.mixvote.client.voting.BallotReceipt;
 import org.mixvote.client.voting.CastOutcome;
 import org.mixvote.client.voting.VoterClient;
@@ -44,6 +46,7 @@ import org.mixvote.trustee.node.ResourceStack;
 /** A rehearsal with one mixer whose nodes run in the test's process, on loopback. */
 final class LocalElection implements AutoCloseable {
   static final Duration TIMEOUT = Duration.ofMinutes(2);
+  private static final Set<Integer> allocatedPorts = ConcurrentHashMap.newKeySet();
 
   private final ResourceStack resources = new ResourceStack();
   private final Vertx vertx = VertxFactory.createVertx(1);
@@ -210,13 +213,16 @@ final class LocalElection implements AutoCloseable {
     resources.close();
   }
 
+  /** Never returns a port twice, because its node may not have bound it yet, or may restart. */
   static List<Address> findFreeAddresses(int count) throws IOException {
     List<Address> freeAddresses = new ArrayList<>();
     try (ResourceStack sockets = new ResourceStack()) {
       while (freeAddresses.size() < count) {
         ServerSocket socket = new ServerSocket(0, 1, InetAddress.getLoopbackAddress());
         sockets.addResource(socket);
-        freeAddresses.add(new Address("127.0.0.1", socket.getLocalPort()));
+        if (allocatedPorts.add(socket.getLocalPort())) {
+          freeAddresses.add(new Address("127.0.0.1", socket.getLocalPort()));
+        }
       }
     }
     return freeAddresses;
