@@ -56,14 +56,27 @@ final class IssuedRoll {
     return Optional.empty();
   }
 
-  /** Thread-safe. Records the id of a selected row for which {@link #findVoter} finds nobody. */
+  /** Thread-safe. Records the id of a row for which {@link #findVoter} finds nobody. */
   synchronized void recordUnmatchedRow(CsvReader.Row row) {
     unmatchedIds.add(ByteBuffer.wrap(RowSorter.hashRow(columns, row).toBytes()).getLong());
   }
 
+  /** Thread-safe. Records the cells to which an unmatched, malformed row's id may have shifted. */
+  void recordShiftedIds(CsvReader.Row row) {
+    int columnCount = columns.getHeader().cellCount();
+    for (int offset : List.of(-1, 1, row.cells().size() - columnCount)) {
+      List<String> cells =
+          IntStream.range(offset, offset + columnCount)
+              .mapToObj(index -> index < 0 ? "" : row.getCell(index))
+              .toList();
+      recordUnmatchedRow(
+          new CsvReader.Row(row.firstLineNumber(), row.lines(), cells, row.isMisquoted()));
+    }
+  }
+
   /**
-   * Accepts each voter's first row of the best kind, unless another row of that kind disagrees with
-   * it. Returns the number of accepted rows.
+   * Accepts each voter's first row of the best kind, unless another row may be the current one.
+   * Returns the number of accepted rows.
    */
   int filterCandidates(
       ExternalSorter candidates, ImportReport report, IOConsumer<Candidate> consumer)
@@ -91,13 +104,13 @@ final class IssuedRoll {
   private void resolveGroup(ImportReport report, IOConsumer<Candidate> consumer)
       throws IOException {
     Candidate first = group.getFirst();
+    Optional<String> conflict = findConflict(first);
     boolean isExcluded = first.getKind() == Candidate.Kind.EXCLUDED;
     if (isExcluded) {
       overriddenExclusionCount += group.size();
     } else {
       group.removeIf(row -> row.getKind() == Candidate.Kind.EXCLUDED);
     }
-    Optional<String> conflict = findConflict(first);
     if (conflict.isEmpty()) {
       acceptedCount++;
       consumer.accept(group.removeFirst());
@@ -119,16 +132,18 @@ final class IssuedRoll {
   }
 
   private Optional<String> findConflict(Candidate first) {
-    if (first.getKind() == Candidate.Kind.EXCLUDED
+    boolean isPossiblyExcluded =
+        first.getKind() == Candidate.Kind.EXCLUDED || first.getKind() == Candidate.Kind.MALFORMED;
+    if (isPossiblyExcluded
         && containsPrefix(
             sortedUnmatchedIds, RowSorter.hashId(first.decodeVoter().id()).toBytes())) {
       return Optional.of(
-          "has the issued name only in an excluded row; give its current row that name");
+          "has the issued name only in an excluded or malformed row; keep only its current row, with that name");
     }
     return group.stream()
         .filter(
             row ->
-                row.getKind() == first.getKind()
+                (isPossiblyExcluded || row.getKind() == first.getKind())
                     && !row.getPersonHash().equals(first.getPersonHash()))
         .findFirst()
         .map(

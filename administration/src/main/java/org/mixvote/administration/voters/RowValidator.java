@@ -5,11 +5,14 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.apache.commons.io.function.IORunnable;
 import org.jspecify.annotations.Nullable;
 import org.mixvote.administration.input.CsvReader;
 import org.mixvote.administration.voters.ShiftedRows.Finding;
+import org.mixvote.common.Hash;
 import org.mixvote.common.MalformedDataException;
 import org.mixvote.election.json.Constraints;
 import org.mixvote.election.manifest.Roll;
@@ -174,6 +177,8 @@ final class RowValidator {
     if (isExcluded && issuedRoll.flatMap(roll -> roll.findVoter(row)).isEmpty()) {
       if (issuedRoll.isEmpty()) {
         addExcludedRow(row);
+      } else {
+        issuedRoll.get().recordUnmatchedRow(row);
       }
       return;
     }
@@ -221,12 +226,7 @@ final class RowValidator {
 
   private void validateBatch(List<SelectedRow> batch) throws IOException {
     if (parser == null) {
-      List<CsvReader.Row> rows =
-          batch.stream()
-              .filter(selected -> selected.structureError().isEmpty() && !selected.isExcluded())
-              .map(SelectedRow::row)
-              .limit(SAMPLE_SIZE)
-              .toList();
+      List<CsvReader.Row> rows = selectSample(batch);
       country = country.or(() -> CountryInference.inferCountry(columns, rows));
       parser = new VoterParser(columns, country, ListConventions.infer(columns, rows));
     }
@@ -245,13 +245,34 @@ final class RowValidator {
     }
   }
 
+  /** Excluded rows come last, and only for ids without a selected row in {@code batch}. */
+  private List<CsvReader.Row> selectSample(List<SelectedRow> batch) {
+    List<CsvReader.Row> rows =
+        batch.stream()
+            .filter(selected -> selected.structureError().isEmpty() && !selected.isExcluded())
+            .map(SelectedRow::row)
+            .limit(SAMPLE_SIZE)
+            .toList();
+    Set<Hash> idHashes =
+        rows.stream().map(row -> RowSorter.hashRow(columns, row)).collect(Collectors.toSet());
+    Stream<CsvReader.Row> excludedRows =
+        batch.stream()
+            .filter(SelectedRow::isExcluded)
+            .map(SelectedRow::row)
+            .filter(row -> !idHashes.contains(RowSorter.hashRow(columns, row)));
+    return Stream.concat(rows.stream(), excludedRows).limit(SAMPLE_SIZE).toList();
+  }
+
   /** Thread-safe. Returns the action that records the result, which is not. */
   private IORunnable validateRow(VoterParser rowParser, SelectedRow selected) {
     CsvReader.Row row = selected.row();
     long lineNumber = row.firstLineNumber();
     Optional<Voter> issuedVoter = issuedRoll.flatMap(roll -> roll.findVoter(row));
-    if (issuedVoter.isEmpty()) {
-      issuedRoll.ifPresent(roll -> roll.recordUnmatchedRow(row));
+    if (issuedRoll.isPresent() && issuedVoter.isEmpty()) {
+      issuedRoll.get().recordUnmatchedRow(row);
+      if (selected.structureError().isPresent()) {
+        issuedRoll.get().recordShiftedIds(row);
+      }
     }
     try {
       if (selected.structureError().isPresent()) {

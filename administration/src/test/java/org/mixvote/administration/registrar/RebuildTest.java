@@ -14,6 +14,9 @@ import java.util.stream.Collectors;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.mixvote.administration.TestSetup;
 import org.mixvote.administration.voters.ImportSummary;
 import org.mixvote.administration.voters.ListOptions;
@@ -159,26 +162,63 @@ class RebuildTest {
         .containsExactly("Way 10");
   }
 
-  @Test
-  void refusesAFormerAddressBesideARowWithANewName() {
-    String rows = "110,Voter 110,Old Road 1,,Moved,\n110,New Name";
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          Old Road 1,,Moved,    | New Name,Way 10,,Active,    | has the issued name only in
+          Old Road 1,,Moved,    | New Name,Way 10,,Inactive,  | has the issued name only in
+          Old Road, 1,,Moved,x  | New Name,Way 10,,Active,    | has the issued name only in
+          Old Road, 1,,Moved,x  | New Name,Way 10,,Inactive,  | has the issued name only in
+          Old Road, 1,,Moved,x  | Voter 110,Way 10,,Inactive, | addresses on lines 16 and 17
+          """)
+  void refusesAFormerAddressBesideARenamedOrExcludedRow(
+      String formerCells, String currentCells, String expectedCause) {
+    String text = LIST.replace("Way 10,,Active,", formerCells + "\n110," + currentCells);
 
-    assertThatThrownBy(() -> rebuildDirectory(LIST.replace("110,Voter 110", rows), ACTIVE_ROWS))
-        .hasMessageContaining("other names");
-    assertThat(directory.resolve("report")).content(UTF_8).contains("only in an excluded row");
+    assertThatThrownBy(() -> rebuildDirectory(text, ACTIVE_ROWS))
+        .hasMessageContaining("other names or conflicting rows");
+    assertThat(directory.resolve("report")).content(UTF_8).contains(expectedCause);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"Active,New Road, 9", "Active,New Road, 9, Sion", "Active New Road 9"})
+  void refusesAFormerAddressBesideARowWithAShiftedId(String currentCells) {
+    String text =
+        formatList("status,address,id,name", "Active,Way 1,$1")
+            .replace(
+                "Active,Way 1,110", "Moved,Old Road 1,110,Voter 110\n" + currentCells + ",110");
+
+    assertThatThrownBy(() -> rebuildDirectory(text, ACTIVE_ROWS))
+        .hasMessageContaining("conflicting rows");
+    assertThat(directory.resolve("report")).content(UTF_8).contains("has the issued name only in");
   }
 
   @Test
   void excludedRowsDoNotChangeTheAddressOrder() throws IOException {
     String text =
-        TestSetup.listRows().stream()
-            .map(
-                row ->
-                    row.replaceFirst(
-                        "(?s)^([^,]*,[^,]*),.*", "$1,Oak St,62701,Active\n$1,Elm St,2134,Moved"))
-            .collect(Collectors.joining("\n", "id,name,address,zip,status\n", ""));
+        formatList("id,name,address,zip,status", "$1,Oak St,62701,Active\n$1,Elm St,2134,Moved");
 
     assertThat(rebuildDirectory(text, ACTIVE_ROWS).country()).isEqualTo("US");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"Inactive", "Active"})
+  void infersTheAddressOrderFromExcludedRowsThatAreAccepted(String outlierStatus)
+      throws IOException {
+    String text =
+        formatList("id,name,address,zip,status", "$1,Oak St,62701,Inactive")
+            .replace("110,Oak St,62701,Inactive", "110,Elm St,2134," + outlierStatus);
+
+    assertThat(rebuildDirectory(text, ACTIVE_ROWS).country()).isEqualTo("US");
+  }
+
+  /** In {@code rowTemplate}, $1 is the id and name of each issued voter. */
+  private static String formatList(String header, String rowTemplate) {
+    return TestSetup.listRows().stream()
+        .map(row -> row.replaceFirst("(?s)^([^,]*,[^,]*),.*", rowTemplate))
+        .collect(Collectors.joining("\n", header + "\n", ""));
   }
 
   private ImportSummary rebuildDirectory(String text) throws IOException {
