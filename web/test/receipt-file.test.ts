@@ -31,6 +31,21 @@ test("a receipt survives editors and mail programs", () => {
   for (const file of files) assert.equal(readReceiptFile(board.election, file).text, receipt);
 });
 
+test("a page header between the signatures is ignored", () => {
+  const text = receipt.replaceAll("—", "\fc2sp.org/tlog-proof@v1  Page 2\n—");
+  assert.equal(decodeReceiptFile(Buffer.from(text)), receipt);
+});
+
+test("the signatures of an HTML copy are ignored", () => {
+  const htmlCopy = receipt.replace(/(replica\/\d+ .{9}).../g, "$1AAA").replaceAll("\n", "<br>");
+  assert.equal(decodeReceiptFile(Buffer.from(receipt + htmlCopy)), receipt);
+});
+
+test("an HTML-only mail is not reported as altered", () => {
+  const file = Buffer.from(receipt.replaceAll("\n", "<br>\n"));
+  assert.throws(() => readReceiptFile(board.election, file), { key: "check.invalidFile" });
+});
+
 test("a picture, a damaged receipt and another election's get different messages", () => {
   const textsByKey = {
     "check.invalidFile": "\x89PNG",

@@ -22,9 +22,12 @@ export interface Receipt {
   checkpoint: Checkpoint;
 }
 
-/** A ballot's receipt without white space. Every field but the two numbers has a fixed length. */
+/**
+ * A ballot's receipt without white space. Every field but the two numbers has a fixed length.
+ * Signatures after another origin line belong to an unreadable copy, such as one in HTML.
+ */
 const COMPACT_RECEIPT =
-  /c2sp\.org\/tlog-proof@v1extra(.{356})index(\d{1,15}?)((?:[^=]{43}=){0,64}?)(mixvote\/v1\/[0-9a-f]{64})(\d{1,15}?)([^=]{43}=)/;
+  /c2sp\.org\/tlog-proof@v1extra(.{356})index(\d{1,15}?)((?:[^=]{43}=){0,64}?)(mixvote\/v1\/[0-9a-f]{64})(\d{1,15}?)([^=]{43}=)(.*?)(?:mixvote\/v1\/|$)/;
 const COMPACT_SIGNATURE = /(mixvote\/replica\/\d{1,2}?)([^=]{91}=)/g;
 
 /** RFC 2045. It removes a plain receipt's base64 padding, so the plain form is read too. */
@@ -36,10 +39,13 @@ function decodeQuotedPrintable(text: string): string {
 
 /** Parses one occurrence of a receipt, which may end before its last signatures. */
 function parseCopy(symbols: string): { entry: string; signatureCount: number; text: string }[] {
-  const [, entry, logIndex, proof = "", origin, size, root] = COMPACT_RECEIPT.exec(symbols) ?? [];
+  const [, entry, logIndex, proof = "", origin, size, root, signatures = ""] =
+    COMPACT_RECEIPT.exec(symbols) ?? [];
   if (!entry) return [];
   const signatureLines = new Set(
-    [...symbols.matchAll(COMPACT_SIGNATURE)].map(([, name, signature]) => `— ${name} ${signature}`),
+    [...signatures.matchAll(COMPACT_SIGNATURE)].map(
+      ([, name, signature]) => `— ${name} ${signature}`,
+    ),
   );
   const text = [
     `c2sp.org/tlog-proof@v1\nextra ${entry}\nindex ${logIndex}`,
@@ -57,7 +63,7 @@ export function decodeReceiptFile(bytes: Uint8Array): string {
   const content = new TextDecoder("latin1").decode(bytes);
   // A mail can repeat the receipt in a preview, a quotation or a part with another encoding.
   const [copy, ...others] = [content, decodeQuotedPrintable(content)]
-    .flatMap((text) => text.replace(/[^\w+/=.@-]/g, "").split(/(?=c2sp\.org\/tlog-proof)/))
+    .flatMap((text) => text.replace(/[^\w+/=.@-]/g, "").split(/(?=c2sp\.org\/tlog-proof@v1extra)/))
     .flatMap(parseCopy)
     .sort((first, second) => second.signatureCount - first.signatureCount);
   if (!copy) return `${decodeUtf8(bytes).replaceAll("\r\n", "\n").trim()}\n`;

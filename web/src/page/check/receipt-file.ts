@@ -18,7 +18,7 @@ export function readReceiptFile(election: Election, bytes: Uint8Array): Receipt 
     if (error instanceof VerificationError && error.check === "receipt.count")
       throw new Problem("check.severalReceipts", "file");
     throw new Problem(
-      text.includes("tlog-proof") ? "check.damagedFile" : "check.invalidFile",
+      /tlog-proof@v1\W*extra/.test(text) ? "check.damagedFile" : "check.invalidFile",
       "file",
     );
   }

@@ -52,6 +52,7 @@ class ReceiptFileTest {
             receipt + "<pre>" + receipt.replace("+", "&#43;"),
             encodeQuotedPrintable(receipt + "--part\n<div>" + receipt.replace("\n", "<br>")),
             receipt + receipt.replaceAll("(replica/\\d+ .{9})...", "$1AAA").replace("\n", "<br>"),
+            receipt.replace("—", "\fc2sp.org/tlog-proof@v1  Page 2\n—"),
             "Dear Ann,\n\n" + receipt + "\n-- \nSent from my phone");
     return Stream.concat(
         texts.map(text -> text.getBytes(UTF_8)),
@@ -125,6 +126,12 @@ class ReceiptFileTest {
     assertThatThrownBy(() -> readReceipt(new byte[10])).hasMessageContaining("has no line");
     assertThatThrownBy(() -> readReceipt(Base64.getMimeEncoder().encode(receipt.getBytes(UTF_8))))
         .hasMessageContaining("mail");
+  }
+
+  @Test
+  void htmlOnlyMailIsNotReportedAsAltered() {
+    assertThatThrownBy(() -> readReceipt(receipt.replace("\n", "<br>\n").getBytes(UTF_8)))
+        .hasMessageContaining("save its attachment or text");
   }
 
   private static String encodeQuotedPrintable(String text) {

@@ -15,6 +15,7 @@ import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.mixvote.common.MalformedDataException;
 import org.mixvote.election.json.DocumentFiles;
+import org.mixvote.tlog.LogIdentity;
 
 /**
  * Reads a receipt that mail or an editor has wrapped, quoted, re-encoded or surrounded with text.
@@ -22,11 +23,11 @@ import org.mixvote.election.json.DocumentFiles;
  */
 public final class ReceiptFiles {
   private static final Pattern IGNORED_CHARACTERS = Pattern.compile("[^A-Za-z0-9+/=]+");
-  private static final String START = "c2sporg/tlogproofv1";
+  private static final String START = "c2sporg/tlogproofv1extra";
   private static final Pattern FIELDS =
       Pattern.compile(
           """
-          extra (?<entry>.+?) index (?<index>\\d{1,19}) (?<proof>(?:[^=]{43}=){0,64})
+          (?<entry>.+?) index (?<index>\\d{1,19}) (?<proof>(?:[^=]{43}=){0,64})
           (?<origin>mixvote/v1/[0-9a-f]{64}) (?<size>\\d{1,19}) (?<root>[^=]{43}=)
           """,
           Pattern.COMMENTS);
@@ -57,7 +58,7 @@ public final class ReceiptFiles {
     if (copies.isEmpty()) {
       throw new MalformedDataException(
           segments.isEmpty()
-              ? "has no line \"c2sp.org/tlog-proof@v1\"; if it is a saved mail, save its attachment or text instead"
+              ? "has no line \"c2sp.org/tlog-proof@v1\" followed by a line \"extra\"; if it is a saved mail, save its attachment or text instead"
               : "a part of the receipt is missing or altered");
     }
     if (copies.stream().map(Copy::entryId).distinct().count() > 1) {
@@ -77,9 +78,11 @@ public final class ReceiptFiles {
     if (!fields.lookingAt()) {
       return Optional.empty();
     }
+    // Signatures after another origin line belong to an unreadable copy, such as one in HTML.
+    String signatures = segment.substring(fields.end()).split(LogIdentity.ORIGIN_PREFIX, 2)[0];
     List<String> signatureLines =
         SIGNATURE
-            .matcher(segment.substring(fields.end()))
+            .matcher(signatures)
             .results()
             .map(line -> "— %s %s\n".formatted(line.group(1), line.group(2)))
             .distinct()
