@@ -24,5 +24,4 @@ serves the status, but no `/checkpoint`, as in any outage; the evidence is in ea
 
 **Tests.** `ForkDetectorTest`, `BoardTest#runningReplicasGetEvidenceFromALateReplicaOfALongerFork`, `ForkAlarmTest#replicaOfAHaltedBoardActsOnReportedForks`.
 
-**Open.** A second tester (model) restarted an alarmed replica beside one of the other branch. It exited, as every starting replica with a conflict does, although the runbook
-says that it keeps serving. An earlier build also stays disconnected, since each new link repeats the proof.
+**Limits.** An alarmed replica exited after a restart, until [a later fix](alarmed-replica-exits-after-restart.md). An earlier build stays disconnected, since each new link repeats the proof.

@@ -101,6 +101,11 @@ public final class ElectionStateMachine implements StateMachine {
     return state.getSnapshot().getOutcome().isPresent();
   }
 
+  @Override
+  public boolean hasForkAlarm() {
+    return hasForked.getAsBoolean();
+  }
+
   private static List<byte[]> extractBytes(List<Entry> entries) {
     return entries.stream().map(Entry::getBytes).toList();
   }

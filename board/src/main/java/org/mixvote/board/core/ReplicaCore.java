@@ -89,7 +89,7 @@ public final class ReplicaCore {
         new Consensus(context, stateMachine, ledger, mempool, forwardReceiver, peers, prober);
     certifier = new CheckpointCertifier(context, ledger);
     blockServer = new BlockServer(context, ledger);
-    forkDetector = new ForkDetector(context, certifier);
+    forkDetector = new ForkDetector(context, certifier, application.hasForkAlarm());
     rejoin = new Rejoin(context, ledger, peers, certifier, forkDetector, nonce);
     blockFetcher =
         new BlockFetcher(

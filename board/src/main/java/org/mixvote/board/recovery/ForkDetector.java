@@ -21,14 +21,17 @@ public final class ForkDetector {
 
   private final ReplicaContext context;
   private final CheckpointCertifier certifier;
+  private final boolean hadAlarmAtStart;
   private Optional<ForkProof> proof = Optional.empty();
   private Optional<VerificationException> conflict = Optional.empty();
   private Optional<VerificationException> fork = Optional.empty();
   private long exchangeDeadlineMillis;
 
-  public ForkDetector(ReplicaContext context, CheckpointCertifier certifier) {
+  public ForkDetector(
+      ReplicaContext context, CheckpointCertifier certifier, boolean hadAlarmAtStart) {
     this.context = context;
     this.certifier = certifier;
+    this.hadAlarmAtStart = hadAlarmAtStart;
   }
 
   /** Returns a {@link ForkException} if a proof is known, or else a conflict that has none. */
@@ -50,13 +53,14 @@ public final class ForkDetector {
     proof.ifPresent(message -> context.getHost().sendMessage(peerIndex, message));
   }
 
-  /** A conflict stops a replica that is still catching up. Any other one keeps serving its log. */
+  /** A conflict stops a replica that is still catching up, unless it started with a fork alarm. */
   public void runStep(boolean hasCaughtUp) {
-    if (conflict.isEmpty() || (hasCaughtUp && fork.isPresent())) {
+    boolean mayContinue = hasCaughtUp || hadAlarmAtStart;
+    if (conflict.isEmpty() || (mayContinue && fork.isPresent())) {
       return;
     }
     if (context.pollDeadline(exchangeDeadlineMillis)) {
-      if (!hasCaughtUp) {
+      if (!mayContinue) {
         throw conflict.get();
       }
       fork = conflict;

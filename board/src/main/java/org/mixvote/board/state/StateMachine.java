@@ -41,4 +41,9 @@ public interface StateMachine {
   default boolean isFinal() {
     return false;
   }
+
+  /** Returns whether the application has recorded a fork. Called while the board opens. */
+  default boolean hasForkAlarm() {
+    return false;
+  }
 }

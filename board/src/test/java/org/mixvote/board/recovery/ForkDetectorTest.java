@@ -12,7 +12,6 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import org.mixvote.board.core.ReplicaCore;
 import org.mixvote.board.message.Block;
 import org.mixvote.board.message.BlockResponse;
@@ -50,7 +49,7 @@ class ForkDetectorTest {
   private final ReplicaKeys keys = new ReplicaKeys(4, "log");
   private final ManualHost host = new ManualHost();
   @AutoClose private final RocksBoardStore store;
-  private final ReplicaCore core;
+  private ReplicaCore core;
 
   ForkDetectorTest(@TempDir Path directory) throws IOException {
     store = RocksBoardStore.open(directory, new StoreOwner(keys.getIdentity().logId(), 0));
@@ -117,8 +116,10 @@ class ForkDetectorTest {
   }
 
   @Test
-  @ExpectedToFail("a conflict stops every replica that has not caught up since its start")
   void restartedReplicaWithAForkProofKeepsRunning() {
+    WriteOnceStateMachine application = new WriteOnceStateMachine();
+    application.raiseForkAlarm();
+    core = new ReplicaCore(keys.createContext(0, host, store), application, NONCE);
     deliverBlocks(CONFLICTING_BLOCK);
     deliverMessage(
         1,
@@ -128,9 +129,11 @@ class ForkDetectorTest {
             FIRST_ROOT,
             List.of()));
 
+    joinPeers();
     expireTimers();
 
     assertThat(core.findFork()).isPresent();
+    assertThat(core.getStatus().participation().isCaughtUp()).isFalse();
   }
 
   @Test

@@ -23,6 +23,7 @@ public final class WriteOnceStateMachine implements StateMachine {
   public static final String FINAL_KEY = "final";
 
   private final Set<String> writtenKeys = new HashSet<>();
+  private boolean hasForkAlarm;
   private final List<Entry> appliedEntries = Collections.synchronizedList(new ArrayList<>());
   private int verifiedBlockCount;
 
@@ -96,5 +97,14 @@ public final class WriteOnceStateMachine implements StateMachine {
 
   private static String decodeText(Entry entry) {
     return new String(entry.getBytes(), UTF_8);
+  }
+
+  public void raiseForkAlarm() {
+    hasForkAlarm = true;
+  }
+
+  @Override
+  public boolean hasForkAlarm() {
+    return hasForkAlarm;
   }
 }
