@@ -11,3 +11,6 @@
 **Cost.** None. A proxy that copies a quote without escaping it writes a valid header with the client's values, which no reader can detect.
 
 **Test.** `TrustedProxiesTest#clientIsTheLastUntrustedHop`.
+
+**Open.** An unescaped quote also hides a `for` that follows `by`. Parsing that case would not help, since the same client can forge a valid hop.
+`TrustedProxiesTest#ignoresAnUnescapedQuoteInHost` shows both, and is expected to fail.

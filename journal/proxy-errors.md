@@ -16,3 +16,7 @@ down behind its proxy, the page would blame the voter's connection.
 A tester (model) then got HTML for 414 and for large headers. The configuration had no error page for 400, 405, 497, 500, 501 or 505 either.
 These now share one location, which is not a named one because nginx may have no URI yet. `NginxTest#refusesInvalidRequestsWithTheErrorsOfTheApi` failed before.
 Over HTTP/2, nginx closes the connection for an oversized field, without consulting an error page.
+
+## Failed preconditions
+
+nginx evaluates `If-Match` itself for a cached response, and had no error page for 412, as `NginxTest#letsBrowsersReadAFailedPrecondition` showed. That status now uses the shared location.

@@ -24,7 +24,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.condition.EnabledIfEnvironmentVariable;
 import org.junit.jupiter.api.io.TempDir;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import org.mixvote.client.receipt.ReceiptCheck;
 import org.mixvote.client.receipt.ReceiptChecker;
 import org.mixvote.client.receipt.ReceiptStatus;
@@ -150,7 +149,6 @@ class NginxTest {
   }
 
   @Test
-  @ExpectedToFail("the configuration has no error page for 412")
   void letsBrowsersReadAFailedPrecondition() throws IOException {
     startUpstream(
         "/v1/status",
@@ -159,8 +157,8 @@ class NginxTest {
                 Response.ofBytes(new byte[1]).withHeader("cache-control", "max-age=60")));
     requestPath("/v1/status").join();
 
-    assertThat(sendPlainRequest("GET /v1/status HTTP/1.0\r\nIf-Match: \"x\""))
-        .doesNotContain("text/html");
+    assertApiError("GET /v1/status HTTP/1.0\r\nIf-Match: \"x\"", 412, "precondition_failed");
+    assertThat(requestPath("/v1/status").join().getBody()).hasSize(1);
   }
 
   @Test

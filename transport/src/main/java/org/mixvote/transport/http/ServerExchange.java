@@ -106,6 +106,11 @@ final class ServerExchange {
     request.exceptionHandler(_ -> abandonReading());
     request.handler(chunk -> appendChunk(route, chunk));
     request.endHandler(_ -> invokeHandler(route, pathParameters));
+    // HTTP/1.0 has no interim responses.
+    if (request.version() != HttpVersion.HTTP_1_0
+        && "100-continue".equalsIgnoreCase(request.getHeader(HttpHeaders.EXPECT))) {
+      request.response().writeContinue();
+    }
   }
 
   void sendResponse(Response response) {

@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Checks that handshakes finish while a {@link ConnectionTable} is at its handshake limit. */
 class HandshakeLimitTest {
@@ -48,6 +49,16 @@ class HandshakeLimitTest {
     assertThat(voter.isAborted).isFalse();
     assertThat(table.getRefusalCounts())
         .containsEntry("handshake_limit", (long) connectionCount - HANDSHAKE_LIMIT);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, Integer.MAX_VALUE})
+  @ExpectedToFail("stalled handshakes in the older half are never evicted")
+  void stalledHandshakesAreEvictedBeforeThoseOfVoters(int networkCount) {
+    openConnections(3 * HANDSHAKE_LIMIT, networkCount);
+
+    assertThat(openConnections(3 * HANDSHAKE_LIMIT / 4, Integer.MAX_VALUE))
+        .noneMatch(voter -> voter.isAborted);
   }
 
   private List<MockConnection> openConnections(long count, int networkCount) {

@@ -20,7 +20,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 @Timeout(120)
 class InvalidRequestTest {
@@ -67,7 +66,6 @@ class InvalidRequestTest {
   }
 
   @Test
-  @ExpectedToFail("the listener sends no interim response")
   void clientThatExpectsContinueIsAskedForItsBody() throws Exception {
     server.router.addPost(
         "/upload",
@@ -75,12 +73,19 @@ class InvalidRequestTest {
         new RequestLimit("upload", 1, 1),
         _ -> CompletableFuture.completedFuture(Response.ofNoContent()));
     Socket socket = server.connectSocket("127.0.0.1");
-    socket.setSoTimeout(2000);
 
     assertThat(
             TestListener.requestHead(
                 socket, "POST /upload", "Expect: 100-continue\r\nContent-Length: 1"))
         .startsWith("HTTP/1.1 100");
+    TestListener.sendText(socket, "a");
+    assertThat(socket.getInputStream().readNBytes(12)).asString(UTF_8).isEqualTo("HTTP/1.1 204");
+    assertThat(
+            TestListener.requestHead(
+                server.connectSocket("127.0.0.1"),
+                "POST /upload",
+                "Expect: 100-continue\r\nContent-Length: 2"))
+        .startsWith("HTTP/1.1 413");
   }
 
   @Test

@@ -21,6 +21,7 @@ import org.junit.jupiter.api.condition.OS;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import org.mixvote.transport.admission.ClientId;
 import org.mixvote.transport.admission.TrustedProxies;
 
@@ -62,6 +63,16 @@ class TrustedProxiesTest {
     requestHead(server.connectSocket("127.5.0.1"), "GET /client", header);
     assertThat(client.resultNow())
         .isNotEqualTo(ClientId.ofAddress(InetAddress.ofLiteral("192.0.2.1")));
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"a\"b", "a\",for=203.0.113.9;host=\"b"})
+  @ExpectedToFail("an unescaped quote in host hides the for parameter or forges a hop")
+  void ignoresAnUnescapedQuoteInHost(String host) throws IOException {
+    startListener(new HttpServerOptions(), TrustedProxies.Header.FORWARDED);
+    String header = "Forwarded: by=_a;for=192.0.2.1;host=\"" + host + "\"";
+    requestHead(server.connectSocket("127.5.0.1"), "GET /client", header);
+    assertThat(client).isCompletedWithValue(ClientId.ofAddress(InetAddress.ofLiteral("192.0.2.1")));
   }
 
   @Test
