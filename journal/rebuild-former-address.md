@@ -9,4 +9,5 @@
   And excluded rows entered the sample that gives the address order.
 - **Cost.** A list with such rows must be corrected before a rebuild.
 - **Tests.** `RebuildTest`.
-- **Open.** A third tester (model) excluded the renamed row too, and the former row won, with a warning. `selectRow` drops such a row before its id is recorded. If all rows are excluded, the sample is empty.
+- **Failed again.** A third tester (model) excluded the renamed row too, and the former row won, with a warning. `selectRow` dropped such a row before its id was recorded. If all rows were excluded, the sample was empty.
+  Now every unmatched row's id is recorded, a malformed row counts as possibly excluded, and an excluded row enters the sample if its voter has no other. No tester has tried this version.
