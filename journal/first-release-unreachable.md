@@ -6,3 +6,6 @@
 
 **Not changed.** The status is true: no node can reach it, and the margins count it as missing. A release inferred from a
 refused certificate would be unauthenticated. `preflight` names the cause, and the runbook now lists the symptom.
+
+**Test.** `FirstReleasePeerTest#nodeOfTheFirstReleaseIsNotReportedAsUnreachable` is expected to fail. It probes a mock listener with that
+release's certificate.

@@ -13,4 +13,4 @@
 **Test.** `TrustedProxiesTest#clientIsTheLastUntrustedHop`.
 
 **Open.** An unescaped quote also hides a `for` that follows `by`. Parsing that case would not help, since the same client can forge a valid hop.
-`TrustedProxiesTest#ignoresAnUnescapedQuoteInHost` shows both, and is expected to fail.
+`TrustedProxiesTest#ignoresAnUnescapedQuoteInHost` shows the first, and is expected to fail.

@@ -23,4 +23,4 @@ In all three, pages loaded at about the offered rate or above from 20 s on. The 
 **Open.** A second tester (model) measured that cost, twice, with 900 silent connections a second. From many networks, 9 and 6 of 1,000 voters with handshakes of 1 s gave up; none did before.
 From one address, 271 and 50 handshakes of 4 s failed for 3,000 voters, and nobody gave up. By reading, that address's handshakes in the older half can no longer be evicted.
 The fix stays, because the collapse needed no attacker.
-`HandshakeLimitTest#stalledHandshakesAreEvictedBeforeThoseOfVoters` shows both cases, and is expected to fail.
+`HandshakeLimitTest#stalledHandshakesAreEvictedBeforeThoseOfVoters` and `#slowHandshakeSurvivesAFloodFromManyNetworks` show both cases, and are expected to fail.

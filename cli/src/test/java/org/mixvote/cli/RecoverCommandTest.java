@@ -11,6 +11,8 @@ import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
+import org.mixvote.board.Board;
 import org.mixvote.election.participant.TrusteeId;
 import org.mixvote.election.testing.TestElection;
 import org.mixvote.replica.Replica;
@@ -19,6 +21,7 @@ class RecoverCommandTest {
   private static final TestElection ELECTION = new TestElection(4, 3, 10);
 
   @TempDir Path directory;
+  private final StringWriter output = new StringWriter();
   private final StringWriter errorOutput = new StringWriter();
 
   @BeforeEach
@@ -50,6 +53,24 @@ class RecoverCommandTest {
     assertThat(directory.resolve("data")).doesNotExist();
   }
 
+  @Test
+  @ExpectedToFail(
+      value = "the progress omits the disk status",
+      withExceptions = AssertionError.class)
+  void restoredDiskIsNotReportedLikeAnIntactOne() throws IOException {
+    Path dataDirectory = directory.resolve("data");
+    Replica.initialize(
+        dataDirectory, ELECTION.getManifest(), ELECTION.getKey(TrusteeId.ofReplica(0)));
+    runReplicaCommand(0, "recover");
+    String intactOutput = output.toString();
+
+    Board.markRestored(
+        Replica.getBoardDirectory(dataDirectory), ELECTION.getManifest().getLogIdentity(), 0);
+    runReplicaCommand(0, "recover");
+
+    assertThat(output.toString()).isNotEqualTo(intactOutput.repeat(2));
+  }
+
   private int runReplicaCommand(int replicaIndex, String... subcommand) {
     List<String> arguments = new ArrayList<>(List.of("replica"));
     arguments.addAll(List.of(subcommand));
@@ -58,6 +79,7 @@ class RecoverCommandTest {
     arguments.add("--key=" + directory.resolve(replicaIndex + ".key"));
     arguments.add("--data-directory=" + directory.resolve("data"));
     return Main.createCommandLine(CommandResult.FIXED_CLOCK, "replica")
+        .setOut(new PrintWriter(output, true))
         .setErr(new PrintWriter(errorOutput, true))
         .execute(arguments.toArray(String[]::new));
   }

@@ -6,6 +6,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
@@ -51,14 +52,24 @@ class HandshakeLimitTest {
         .containsEntry("handshake_limit", (long) connectionCount - HANDSHAKE_LIMIT);
   }
 
-  @ParameterizedTest
-  @ValueSource(ints = {1, Integer.MAX_VALUE})
+  @Test
   @ExpectedToFail("stalled handshakes in the older half are never evicted")
-  void stalledHandshakesAreEvictedBeforeThoseOfVoters(int networkCount) {
-    openConnections(3 * HANDSHAKE_LIMIT, networkCount);
+  void stalledHandshakesAreEvictedBeforeThoseOfVoters() {
+    openConnections(3 * HANDSHAKE_LIMIT, 1);
 
     assertThat(openConnections(3 * HANDSHAKE_LIMIT / 4, Integer.MAX_VALUE))
         .noneMatch(voter -> voter.isAborted);
+  }
+
+  @Test
+  @ExpectedToFail("a slow handshake looks like a silent connection of another network")
+  void slowHandshakeSurvivesAFloodFromManyNetworks() {
+    openConnections(3 * HANDSHAKE_LIMIT, Integer.MAX_VALUE);
+
+    MockConnection voter = openConnection("voter");
+    openConnections(HANDSHAKE_LIMIT - 1, Integer.MAX_VALUE);
+
+    assertThat(voter.isAborted).isFalse();
   }
 
   private List<MockConnection> openConnections(long count, int networkCount) {

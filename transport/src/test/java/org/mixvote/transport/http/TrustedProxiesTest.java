@@ -65,12 +65,11 @@ class TrustedProxiesTest {
         .isNotEqualTo(ClientId.ofAddress(InetAddress.ofLiteral("192.0.2.1")));
   }
 
-  @ParameterizedTest
-  @ValueSource(strings = {"a\"b", "a\",for=203.0.113.9;host=\"b"})
-  @ExpectedToFail("an unescaped quote in host hides the for parameter or forges a hop")
-  void ignoresAnUnescapedQuoteInHost(String host) throws IOException {
+  @Test
+  @ExpectedToFail("an unescaped quote in host hides the for parameter")
+  void ignoresAnUnescapedQuoteInHost() throws IOException {
     startListener(new HttpServerOptions(), TrustedProxies.Header.FORWARDED);
-    String header = "Forwarded: by=_a;for=192.0.2.1;host=\"" + host + "\"";
+    String header = "Forwarded: by=_a;for=192.0.2.1;host=\"a\"b\"";
     requestHead(server.connectSocket("127.5.0.1"), "GET /client", header);
     assertThat(client).isCompletedWithValue(ClientId.ofAddress(InetAddress.ofLiteral("192.0.2.1")));
   }
