@@ -13,6 +13,5 @@ Testers (models) saw each of these once, without a control, or found it by readi
 | Admission | By calculation, a hundred networks that each send one batch of invalid ballots a minute can delay revotes on a slow replica |
 | Proxy | nginx's `limit_conn` counts whole IPv6 addresses, and no connection before its request headers |
 | Page | `waiting.nodes` is one replica's claim, but is not marked so |
-| Recovery | On 4 saturated cores, almost no new voter was saved after a power loss of all nodes. Two later runs with SIGKILL on 4 cores recovered under their backlog after about 55 and 85 s |
 | Alerts | While replicas waited for a mixer that stalled at its start, no node reported `awaited` |
 | Operations | `replica recover` quarantines a damaged survivor's database, warns and exits 0; the runbook has no procedure for four lost disks. A killed `backup` leaves `backup-snapshot` until the next one. By reading, a linked `postponements` directory is not loaded |

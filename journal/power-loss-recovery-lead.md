@@ -12,5 +12,6 @@
 The script had stopped sending: it declared its count of active requests in a `for` header, so each completion decremented
 an earlier iteration's copy. Whether the lead came from that script is unknown. Neither run showed a hang or endless leader changes.
 
-**Still open.** Another tester (model) then dropped the unsynced writes of all 11 nodes, on 6 cores. None of 102 new voters had a receipt when polls closed, 64 s after the restart.
-No saved ballot was lost. That was one run without a control, and its harness is not ruled out.
+Another tester (model) dropped the unsynced writes of all 11 nodes, and none of 102 new voters was saved in the 64 s before the close. That script had the same defect,
+and gave the same result on 10 cores. With only the counter corrected, on the same 10 cores, over 200 new voters were saved within 23 s of each of two power losses and one SIGKILL.
+The record of 2,377 ballots passed its checks.
