@@ -1,11 +1,16 @@
 import { VerificationError } from "../protocol/encoding";
 import type { Trustee } from "./election";
-import type { Misconduct } from "./transcript/context";
 
 /** A failed check as plain data, which can cross a thread boundary. */
 export interface Failure {
   check: string;
   detail: string;
+}
+
+/** A valid entry with false content. */
+export interface Misconduct extends Failure {
+  author: Trustee;
+  logIndex: number;
 }
 
 /** A failure of an election, with the misconduct that explains it and any entry that causes it. */

@@ -3,10 +3,9 @@ import { VerificationError } from "../protocol/encoding";
 import type { Role } from "./election";
 import type { Facts } from "./facts/recorder";
 import { formatFacts } from "./facts/text";
-import { EntryError } from "./failure";
+import { EntryError, type Misconduct } from "./failure";
 import type { ElectionState } from "./state/election-state";
 import type { Totals } from "./state/trustee-entry";
-import type { Misconduct } from "./transcript/context";
 import type { ReceiptResult } from "./transcript/receipts";
 
 export interface CheckResult {

@@ -8,7 +8,7 @@ import type { BoardSource } from "./board/source";
 import { TiledLog } from "./board/tiled-log";
 import { type Election, verifyManifest } from "./election";
 import { FactsRecorder } from "./facts/recorder";
-import { EntryError, parseTextFile } from "./failure";
+import { EntryError, type Misconduct, parseTextFile } from "./failure";
 import { MAXIMUM_ROLL_SIZE } from "./limits";
 import { tryDecompressPoint } from "./math/points";
 import { buildFailureReport, buildSuccessReport, type CheckResult, type Report } from "./report";
@@ -16,7 +16,6 @@ import { ElectionState } from "./state/election-state";
 import type { TaskRunner } from "./threads/tasks";
 import {
   createMisconductList,
-  type Misconduct,
   type ProgressListener,
   type TranscriptContext,
 } from "./transcript/context";

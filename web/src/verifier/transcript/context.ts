@@ -1,16 +1,10 @@
 import type { BoardSource } from "../board/source";
 import type { Trustee } from "../election";
-import type { Failure } from "../failure";
+import type { Failure, Misconduct } from "../failure";
 import type { ElectionState } from "../state/election-state";
 import type { TaskRunner } from "../threads/tasks";
 
 export type ProgressListener = (stage: string, doneCount: number, totalCount: number) => void;
-
-/** A valid entry with false content. */
-export interface Misconduct extends Failure {
-  author: Trustee;
-  logIndex: number;
-}
 
 export interface TranscriptContext {
   source: BoardSource;
