@@ -12,6 +12,7 @@ import java.time.ZonedDateTime;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 import org.mixvote.administration.input.Document;
 import org.mixvote.common.MalformedDataException;
 import org.mixvote.crypto.ballot.AnswerCodec;
@@ -23,6 +24,8 @@ import org.mixvote.election.manifest.LocalizedText;
 import org.mixvote.election.manifest.ManifestBuilder;
 import org.mixvote.election.manifest.Question;
 import org.mixvote.election.manifest.RuleSettings;
+import org.mixvote.election.manifest.ShuffleScheme;
+import org.mixvote.election.manifest.ShuffleSettings;
 import org.mixvote.election.manifest.Timeouts;
 import org.mixvote.election.participant.Identity;
 
@@ -49,6 +52,8 @@ public record ElectionFile(ElectionDraft draft, ZoneId openingZone, ZoneId closi
           "key_deadline",
           "suspension_window_ms",
           "embargo_time",
+          "shuffle_proof",
+          "round_limit",
           "questions",
           "timeouts",
           "cascade");
@@ -124,9 +129,28 @@ public record ElectionFile(ElectionDraft draft, ZoneId openingZone, ZoneId closi
             .map(value -> applyOverrides(value, cascade, CascadeSettings.class))
             .orElse(cascade),
         defaults.verifiableShares(),
+        parseShuffleSettings(root, defaults.shuffle()),
         root.findField("embargo_time")
             .map(value -> parseTime(value).toOffsetDateTime())
             .orElse(null));
+  }
+
+  private static @Nullable ShuffleSettings parseShuffleSettings(
+      Document root, @Nullable ShuffleSettings defaults) {
+    if (root.findField("shuffle_proof").isEmpty() && root.findField("round_limit").isEmpty()) {
+      return defaults;
+    }
+    String proof =
+        root.findField("shuffle_proof").map(Document::toText).orElse(ShuffleScheme.BayerGroth.NAME);
+    Integer defaultRoundLimit =
+        proof.equals(ShuffleScheme.BayerGroth.NAME)
+            ? ShuffleScheme.BayerGroth.DEFAULT_ROUND_LIMIT
+            : null;
+    return new ShuffleSettings(
+        proof,
+        root.findField("round_limit")
+            .map(value -> value.toInteger(0, ShuffleScheme.BayerGroth.MAXIMUM_ROUND_LIMIT))
+            .orElse(defaultRoundLimit));
   }
 
   /** Returns {@code defaults}, a record of integers, with the values of {@code overrides}. */

@@ -206,7 +206,11 @@ final class FalseProofSamples {
     ShuffleMessage valid = run.trustees.createShuffle(UnaryOperator.identity());
     run.trustees.decideShuffle(
         new ShuffleMessage(
-            1, valid.inputHash(), valid.output(), valid.reply(), alteration.apply(valid.proof())),
+            1,
+            valid.inputHash(),
+            valid.output(),
+            valid.reply(),
+            alteration.apply(valid.getTereliusWikstromProof())),
         isAccepted);
   }
 

@@ -190,6 +190,8 @@ final class TurnSamples {
   static ReadyMessage createReady(
       SampleElection run, TrusteeId author, boolean hasWaiver, int attempt) {
     return new ReadyMessage(
-        hasWaiver, attempt, run.trustees.storeRecords(run.trustees.createKeepList(author)));
+        hasWaiver,
+        attempt,
+        Optional.of(run.trustees.storeRecords(run.trustees.createKeepList(author))));
   }
 }

@@ -35,12 +35,25 @@ final class EntryFormat {
 
   static final int HEADER_BYTE_COUNT = 2;
 
-  private static final int VERSION = 1;
+  static final int VERSION = 1;
+
+  /** The version of a Ready or Shuffle entry if the shuffle proof has no commitments. */
+  private static final int COMMITMENT_FREE_VERSION = 2;
+
+  record Header(int type, int version) {}
 
   private EntryFormat() {}
 
   static ByteWriter writeHeader(int type) {
-    return new ByteWriter().writeUint8(type).writeUint8(VERSION);
+    return writeHeader(type, VERSION);
+  }
+
+  static ByteWriter writeHeader(int type, int version) {
+    return new ByteWriter().writeUint8(type).writeUint8(version);
+  }
+
+  static int getCascadeVersion(boolean hasCommitments) {
+    return hasCommitments ? VERSION : COMMITMENT_FREE_VERSION;
   }
 
   /** Encodes an entry whose body is one time and a quorum's signatures. */
@@ -57,20 +70,23 @@ final class EntryFormat {
         .toBytes();
   }
 
-  /** Checks the format version and returns the type. */
-  static int readHeader(ByteReader reader) {
+  /** Checks that the type has the format version. */
+  static Header readHeader(ByteReader reader) {
     int type = reader.readUint8();
     int version = reader.readUint8();
-    if (version != VERSION) {
+    if (version != VERSION
+        && !(version == COMMITMENT_FREE_VERSION && (type == READY || type == SHUFFLE))) {
       throw new MalformedDataException(
           "entry of type 0x%02x has format version %s, expected %s"
               .formatted(type, version, VERSION));
     }
-    return type;
+    return new Header(type, version);
   }
 
   static ElectionEntry readEntry(ByteReader reader) {
-    int type = readHeader(reader);
+    Header header = readHeader(reader);
+    int type = header.type();
+    boolean hasCommitments = header.version() == VERSION;
     return switch (type) {
       case BALLOT -> new BallotEntry(Ballot.decode(reader));
       case REISSUE -> ReissueEntry.decode(reader);
@@ -87,8 +103,10 @@ final class EntryFormat {
           TrusteeEntry.decode(
               reader, input -> new VerifiableShareMessage(VerifiableShare.decode(input)));
       case COMMITMENT -> TrusteeEntry.decode(reader, CommitmentMessage::decode);
-      case READY -> TrusteeEntry.decode(reader, ReadyMessage::decode);
-      case SHUFFLE -> TrusteeEntry.decode(reader, ShuffleMessage::decode);
+      case READY ->
+          TrusteeEntry.decode(reader, input -> ReadyMessage.decode(input, hasCommitments));
+      case SHUFFLE ->
+          TrusteeEntry.decode(reader, input -> ShuffleMessage.decode(input, hasCommitments));
       case OVERDUE -> TrusteeEntry.decode(reader, OverdueMessage::decode);
       case VERDICT -> TrusteeEntry.decode(reader, VerdictMessage::decode);
       case DECRYPTION_SHARE -> TrusteeEntry.decode(reader, DecryptionShareMessage::decode);

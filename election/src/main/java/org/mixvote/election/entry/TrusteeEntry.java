@@ -45,7 +45,7 @@ public record TrusteeEntry(
     byte[] content = reader.readBytes(Math.max(0, entry.length - Signature.BYTE_COUNT));
     Signature signature = Signature.decode(reader);
     ByteReader contentReader = new ByteReader(content);
-    int type = EntryFormat.readHeader(contentReader);
+    int type = EntryFormat.readHeader(contentReader).type();
     TrusteeId author = TrusteeId.decode(contentReader);
     if (!manifest
         .getIdentity(author)
@@ -72,7 +72,7 @@ public record TrusteeEntry(
 
   private static ByteWriter encodeContent(
       TrusteeId author, TrusteeMessage message, Hash firstEntryHash) {
-    ByteWriter writer = EntryFormat.writeHeader(message.getEntryType());
+    ByteWriter writer = EntryFormat.writeHeader(message.getEntryType(), message.getFormatVersion());
     author.encode(writer);
     message.encode(writer);
     return writer.writeHash(firstEntryHash);

@@ -23,6 +23,11 @@ public sealed interface TrusteeMessage
   /** Returns the first byte of an entry that holds this message. */
   int getEntryType();
 
+  /** Returns the second byte of an entry that holds this message. */
+  default int getFormatVersion() {
+    return EntryFormat.VERSION;
+  }
+
   void encode(ByteWriter writer);
 
   /** Returns the blobs that this message names, in the order of its fields. */

@@ -1,6 +1,7 @@
 package org.mixvote.election.manifest;
 
 import java.time.OffsetDateTime;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import org.mixvote.common.MalformedDataException;
 import org.mixvote.election.json.Constraints;
@@ -25,19 +26,24 @@ public record ElectionRules(
     long outageThresholdMs,
     long suspensionWindowMs,
     CascadeRules cascade,
+    ShuffleScheme shuffleScheme,
     boolean isFirstCounterRequired,
     long embargoTimeMs) {
   private static final long MINIMUM_OUTAGE_THRESHOLD_MS = 40_000;
   private static final int FIRST_VERSION = 1;
   private static final int SECOND_VERSION = 2;
-  private static final int CURRENT_VERSION = 3;
+  private static final int THIRD_VERSION = 3;
+  private static final int CURRENT_VERSION = 4;
 
   /** Returns the {@code format_version} of a manifest or draft that has {@code settings}. */
   public static int getFormatVersion(@Nullable RuleSettings settings) {
     if (settings == null) {
       return FIRST_VERSION;
     }
-    return settings.verifiableShares() == null ? SECOND_VERSION : CURRENT_VERSION;
+    if (settings.shuffle() != null) {
+      return CURRENT_VERSION;
+    }
+    return settings.verifiableShares() == null ? SECOND_VERSION : THIRD_VERSION;
   }
 
   /**
@@ -55,8 +61,8 @@ public record ElectionRules(
   static ElectionRules from(ManifestDocument document) {
     Timeouts timeouts = document.timeouts();
     int faultCount = document.replicas().size() / 3;
-    RuleSettings settings = document.rules();
-    if (settings == null) {
+    int version = document.formatVersion();
+    if (version == FIRST_VERSION) {
       return new ElectionRules(
           /* keyDeadlineMs= */ 0,
           /* isConfirmedKeyFinal= */ false,
@@ -64,17 +70,22 @@ public record ElectionRules(
           /* outageThresholdMs= */ Long.MAX_VALUE,
           /* suspensionWindowMs= */ 0,
           CascadeRules.ofFirstVersion(timeouts, faultCount),
+          ShuffleScheme.TERELIUS_WIKSTROM,
           /* isFirstCounterRequired= */ false,
           /* embargoTimeMs= */ 0);
     }
+    RuleSettings settings = Objects.requireNonNull(document.rules());
     OffsetDateTime embargoTime = settings.embargoTime();
     return new ElectionRules(
         settings.keyDeadline().toInstant().toEpochMilli(),
         /* isConfirmedKeyFinal= */ true,
-        /* requiresVerifiableShares= */ settings.verifiableShares() != null,
+        /* requiresVerifiableShares= */ version >= THIRD_VERSION,
         Math.max(MINIMUM_OUTAGE_THRESHOLD_MS, timeouts.computeCoalitionTickGapMs(faultCount)),
         settings.suspensionWindowMs(),
         CascadeRules.of(settings.cascade(), timeouts),
+        version >= CURRENT_VERSION
+            ? Objects.requireNonNull(settings.shuffle()).toScheme()
+            : ShuffleScheme.TERELIUS_WIKSTROM,
         /* isFirstCounterRequired= */ true,
         embargoTime == null ? 0 : embargoTime.toInstant().toEpochMilli());
   }

@@ -154,6 +154,10 @@ public final class Manifest {
     return rules;
   }
 
+  public ShuffleScheme getShuffleScheme() {
+    return rules.shuffleScheme();
+  }
+
   /** Returns the settings as written, for a draft or a preview. Rules use {@link #getRules}. */
   public Optional<RuleSettings> getRuleSettings() {
     return Optional.ofNullable(document.rules());

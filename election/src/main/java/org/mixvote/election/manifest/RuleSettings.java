@@ -14,7 +14,8 @@ import org.mixvote.common.MalformedDataException;
  *
  * @param keyDeadline the time before which no step of the key ceremony times out
  * @param suspensionWindowMs the uptime after an outage in which the closing time suspends the polls
- * @param verifiableShares true in version 3, and absent in version 2
+ * @param verifiableShares true from version 3, and absent in version 2
+ * @param shuffle present from version 4
  * @param embargoTime if present, the time before which nothing is decrypted
  */
 public record RuleSettings(
@@ -22,6 +23,7 @@ public record RuleSettings(
     long suspensionWindowMs,
     CascadeSettings cascade,
     @Nullable Boolean verifiableShares,
+    @Nullable ShuffleSettings shuffle,
     @Nullable OffsetDateTime embargoTime) {
   public static final long DEFAULT_SUSPENSION_WINDOW_MS = Duration.ofMinutes(15).toMillis();
 
@@ -32,6 +34,16 @@ public record RuleSettings(
     if (verifiableShares != null && !verifiableShares) {
       throw new MalformedDataException("verifiable_shares is false, expected true or no such key");
     }
+    if (shuffle != null && verifiableShares == null) {
+      throw new MalformedDataException("rules with the key shuffle need verifiable_shares");
+    }
+    if (shuffle != null
+        && !shuffle.toScheme().hasCommitments()
+        && cascade.commitmentLeadMs() != 0) {
+      throw new MalformedDataException(
+          "commitment_lead_ms is %s, expected 0: the shuffle proof %s has no commitments"
+              .formatted(cascade.commitmentLeadMs(), shuffle.proof()));
+    }
   }
 
   /** Returns the defaults of a binding election, with {@link CascadeSettings#BASE}. */
@@ -41,6 +53,7 @@ public record RuleSettings(
         DEFAULT_SUSPENSION_WINDOW_MS,
         CascadeSettings.BASE,
         /* verifiableShares= */ true,
+        /* shuffle= */ null,
         null);
   }
 
@@ -53,19 +66,28 @@ public record RuleSettings(
   }
 
   public RuleSettings withKeyDeadline(OffsetDateTime value) {
-    return new RuleSettings(value, suspensionWindowMs, cascade, verifiableShares, embargoTime);
+    return new RuleSettings(
+        value, suspensionWindowMs, cascade, verifiableShares, shuffle, embargoTime);
   }
 
   public RuleSettings withSuspensionWindowMs(long value) {
-    return new RuleSettings(keyDeadline, value, cascade, verifiableShares, embargoTime);
+    return new RuleSettings(keyDeadline, value, cascade, verifiableShares, shuffle, embargoTime);
   }
 
   public RuleSettings withEmbargoTime(OffsetDateTime value) {
-    return new RuleSettings(keyDeadline, suspensionWindowMs, cascade, verifiableShares, value);
+    return new RuleSettings(
+        keyDeadline, suspensionWindowMs, cascade, verifiableShares, shuffle, value);
   }
 
   public RuleSettings withCascade(CascadeSettings value) {
-    return new RuleSettings(keyDeadline, suspensionWindowMs, value, verifiableShares, embargoTime);
+    return new RuleSettings(
+        keyDeadline, suspensionWindowMs, value, verifiableShares, shuffle, embargoTime);
+  }
+
+  /** Returns these settings in version 4, or in version 3 if {@code value} is null. */
+  public RuleSettings withShuffle(@Nullable ShuffleSettings value) {
+    return new RuleSettings(
+        keyDeadline, suspensionWindowMs, cascade, /* verifiableShares= */ true, value, embargoTime);
   }
 
   /** Checks the constraints between these settings and the rest of {@code document}. */

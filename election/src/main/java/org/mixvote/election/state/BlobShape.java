@@ -8,6 +8,8 @@ import java.util.List;
 import org.mixvote.crypto.records.IndexRange;
 import org.mixvote.crypto.records.RecordLayout;
 import org.mixvote.election.entry.TrusteeMessage;
+import org.mixvote.election.manifest.Manifest;
+import org.mixvote.math.Scalar;
 import org.mixvote.tlog.blob.BlobReference;
 import org.mixvote.tlog.blob.StoredBlob;
 
@@ -25,12 +27,18 @@ public record BlobShape(int recordSize, int recordCount) {
     return ofLayouts(rollSize, RecordLayout.PERMUTATION_COMMITMENT, RecordLayout.COMMITMENT_PROOF);
   }
 
-  static List<BlobShape> ofReady(int rollSize) {
-    return ofLayouts(rollSize, RecordLayout.KEEP_LIST);
+  static List<BlobShape> ofReady(Manifest manifest) {
+    return manifest.getShuffleScheme().hasCommitments()
+        ? ofLayouts(manifest.getRollSize(), RecordLayout.KEEP_LIST)
+        : List.of();
   }
 
-  static List<BlobShape> ofShuffle(int ballotCount) {
-    return ofLayouts(ballotCount, RecordLayout.CIPHERTEXT_LIST, RecordLayout.SHUFFLE_REPLY);
+  /** Returns the shapes of a shuffle's output and reply. */
+  public static List<BlobShape> ofShuffle(Manifest manifest, int ballotCount) {
+    return List.of(
+        of(RecordLayout.CIPHERTEXT_LIST, ballotCount),
+        new BlobShape(
+            Scalar.BYTE_COUNT, manifest.getShuffleScheme().getReplyRecordCount(ballotCount)));
   }
 
   static BlobShape of(RecordLayout layout, int elementCount) {

@@ -126,6 +126,9 @@ public record ElectionSnapshot(
 
   /** Tells whether the commitment cut-off is ahead, or the committee needs more for its floor. */
   public boolean admitsCommitments(Role role) {
+    if (!manifest.getShuffleScheme().hasCommitments()) {
+      return false;
+    }
     long leadMs = manifest.getRules().cascade().commitmentLeadMs();
     if (leadMs == 0 || clock.timeMs() < schedule.closingTimeMs() - leadMs) {
       return true;
@@ -180,17 +183,17 @@ public record ElectionSnapshot(
     if (getOutcome().isPresent()) {
       return List.of();
     }
-    if (!commitments.containsKey(trustee)) {
+    if (manifest.getShuffleScheme().hasCommitments() && !commitments.containsKey(trustee)) {
       return admitsCommitments(trustee.role())
           ? BlobShape.ofCommitment(manifest.getRollSize())
           : List.of();
     }
     if (findReadyAttempt(trustee).isPresent()) {
-      return BlobShape.ofReady(manifest.getRollSize());
+      return BlobShape.ofReady(manifest);
     }
     boolean holdsLease =
         cascade.isPresent() && cascade.get().getStatus(trustee) == CascadeStatus.LEASED;
-    return holdsLease ? BlobShape.ofShuffle(turnout.voterCount()) : List.of();
+    return holdsLease ? BlobShape.ofShuffle(manifest, turnout.voterCount()) : List.of();
   }
 
   /** Tells whether {@code blob} fits an entry that {@code trustee} may post, or is logged. */

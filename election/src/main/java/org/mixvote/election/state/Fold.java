@@ -222,12 +222,12 @@ final class Fold {
       case CommitmentMessage message -> applyCommitment(entry.withMessage(message));
       case VerdictMessage message -> applyVerdict(entry.withMessage(message));
       case ReadyMessage message -> {
-        BlobShape.requireShapes(message, BlobShape.ofReady(manifest.getRollSize()));
+        BlobShape.requireShapes(message, BlobShape.ofReady(manifest));
         cascade = Optional.of(requireCascade().withReady(author, message, clock));
       }
       case ShuffleMessage message -> {
         Cascade current = requireCascade();
-        BlobShape.requireShapes(message, BlobShape.ofShuffle(turnout.voterCount()));
+        BlobShape.requireShapes(message, BlobShape.ofShuffle(manifest, turnout.voterCount()));
         cascade = Optional.of(current.withShuffle(entry.withMessage(message), clock));
       }
       case OverdueMessage(int leaseNumber) ->
@@ -260,6 +260,10 @@ final class Fold {
   }
 
   private void applyCommitment(Logged<CommitmentMessage> entry) {
+    rejectIf(
+        !manifest.getShuffleScheme().hasCommitments(),
+        INVALID_CONTENT,
+        () -> "the shuffle proof " + manifest.getShuffleScheme().getName() + " has no commitments");
     cascade.ifPresent(Cascade::requireUnsealed);
     rejectIf(
         commitments.containsKey(entry.author()),

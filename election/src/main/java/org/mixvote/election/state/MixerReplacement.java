@@ -11,14 +11,15 @@ import org.mixvote.election.state.cascade.Lease;
 public final class MixerReplacement {
   private MixerReplacement() {}
 
-  /** Returns the absent mixers that have a commitment or may still post one. */
+  /** Returns the absent mixers that need no commitment, have one or may still post one. */
   public static List<TrusteeId> listAbsentMixers(ElectionSnapshot snapshot) {
     Cascade cascade = snapshot.cascade().orElseThrow();
     return snapshot.manifest().getCommittee(Role.MIXER).getMembers().stream()
         .filter(mixer -> cascade.getStatus(mixer) == CascadeStatus.ABSENT)
         .filter(
             mixer ->
-                snapshot.findCommitment(mixer).isPresent()
+                !snapshot.manifest().getShuffleScheme().hasCommitments()
+                    || snapshot.findCommitment(mixer).isPresent()
                     || snapshot.admitsCommitments(Role.MIXER))
         .toList();
   }

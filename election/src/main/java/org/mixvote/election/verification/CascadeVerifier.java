@@ -106,7 +106,7 @@ public final class CascadeVerifier implements CascadeChecker {
           PointArray u = applyKeepList(snapshot, author, decodeCommitment(snapshot, author));
           ShufflePrefix prefix = session.hashShufflePrefix(u);
           new ShuffleVerifier(session, prefix, u, electionKey, input, openBlob(message.output()))
-              .verifyProof(message.proof(), openBlob(message.reply()));
+              .verifyProof(message.getTereliusWikstromProof(), openBlob(message.reply()));
         });
   }
 
@@ -153,7 +153,10 @@ public final class CascadeVerifier implements CascadeChecker {
         openCommitment(snapshot, author),
         openKeepList(snapshot, author),
         input,
-        new ProvenShuffle(openBlob(message.output()), openBlob(message.reply()), message.proof()));
+        new ProvenShuffle(
+            openBlob(message.output()),
+            openBlob(message.reply()),
+            message.getTereliusWikstromProof()));
   }
 
   ProvenCommitment openCommitment(ElectionSnapshot snapshot, TrusteeId author) {

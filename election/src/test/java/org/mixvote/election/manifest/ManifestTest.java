@@ -59,7 +59,17 @@ class ManifestTest {
     RuleSettings defaults = RuleSettings.createDefault(TestElection.OPENING_TIME);
     long keyDeadlineMs = TestElection.OPENING_TIME.minusDays(2).toInstant().toEpochMilli();
     assertThat(election.createBuilder().setRuleSettings(defaults).build().getRules())
-        .isEqualTo(new ElectionRules(keyDeadlineMs, true, true, 40_000, 900_000, cascade, true, 0));
+        .isEqualTo(
+            new ElectionRules(
+                keyDeadlineMs,
+                true,
+                true,
+                40_000,
+                900_000,
+                cascade,
+                ShuffleScheme.TERELIUS_WIKSTROM,
+                true,
+                0));
     assertThat(Timeouts.DEFAULT.withMinimumTickGap()).isEqualTo(Timeouts.DEFAULT);
   }
 
@@ -84,9 +94,51 @@ class ManifestTest {
     CascadeRules cascade =
         new CascadeRules(18_000, 36_000, 8, 3, 1, 30_000, Long.MAX_VALUE, 0, true, true, false);
     assertThat(Manifest.decode(bytes).getRules())
-        .isEqualTo(new ElectionRules(0, false, false, Long.MAX_VALUE, 0, cascade, false, 0));
+        .isEqualTo(
+            new ElectionRules(
+                0,
+                false,
+                false,
+                Long.MAX_VALUE,
+                0,
+                cascade,
+                ShuffleScheme.TERELIUS_WIKSTROM,
+                false,
+                0));
     assertRefused(
         builder -> builder.setTimeouts(timeouts), "maximum_tick_gap_ms is 3000, expected 13000");
+  }
+
+  @Test
+  void version4NamesItsShuffleProof() {
+    byte[] bytes =
+        election
+            .createBuilder()
+            .setRuleSettings(TestElection.VERSION_4_RULE_SETTINGS)
+            .build()
+            .toBytes();
+    String text = new String(bytes, UTF_8);
+
+    assertThat(text)
+        .startsWith("{\"format_version\":4,")
+        .contains(
+            "\"verifiable_shares\":true,\"shuffle\":{\"proof\":\"bayer-groth\",\"round_limit\":1}}");
+    assertThat(Manifest.decode(bytes).getShuffleScheme())
+        .isEqualTo(new ShuffleScheme.BayerGroth(1));
+    Map.of(
+            "\"bayer-groth\",\"round_limit\":7", "round_limit is 7",
+            "\"bayer-groth\"", "needs a round_limit",
+            "\"terelius-wikstrom\",\"round_limit\":1", "has no round_limit",
+            "\"neff\"", "the shuffle proof is \"neff\"")
+        .forEach(
+            (replacement, message) ->
+                assertThatThrownBy(
+                        () ->
+                            Manifest.decode(
+                                text.replace("\"bayer-groth\",\"round_limit\":1", replacement)
+                                    .getBytes(UTF_8)))
+                    .isInstanceOf(MalformedDataException.class)
+                    .hasMessageContaining(message));
   }
 
   @Test
@@ -128,7 +180,8 @@ class ManifestTest {
       Test referendum        | T\\u0065st referendum  | not canonical
       06:00:00+02:00         | 06:00+02:00            | not canonical
       06:00:00+02:00         | 06:00:00               | $.opening_time
-      "format_version":2     | "format_version":4     | format_version is 4
+      "format_version":2     | "format_version":5     | format_version is 5
+      "format_version":2     | "format_version":4     | the keys are those of version 2
       "format_version":2     | "format_version":3     | the keys are those of version 2
       "commitment_lead_ms":0} | "commitment_lead_ms":0},"verifiable_shares":true | the keys are those of version 3
       "commitment_lead_ms":0} | "commitment_lead_ms":0},"verifiable_shares":false | verifiable_shares is false

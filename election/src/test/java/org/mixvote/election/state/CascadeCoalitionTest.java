@@ -44,7 +44,7 @@ class CascadeCoalitionTest {
   private static final TestElection ELECTION =
       new TestElection(7, 40, Scenarios.ROLL_SIZE, Scenarios::applySettings);
   private static final PlaceholderMessages PLACEHOLDERS = new PlaceholderMessages(ELECTION);
-  private static final StoredBlob KEEP_LIST =
+  private static final Optional<StoredBlob> KEEP_LIST =
       PLACEHOLDERS.createWaiver(TrusteeId.ofMixer(0)).keepList();
   private static final ShuffleMessage SHUFFLE =
       PLACEHOLDERS.createShuffle(

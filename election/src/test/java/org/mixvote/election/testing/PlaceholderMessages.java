@@ -1,6 +1,7 @@
 package org.mixvote.election.testing;
 
 import java.util.List;
+import java.util.Optional;
 import org.mixvote.common.ByteWriter;
 import org.mixvote.common.Hash;
 import org.mixvote.crypto.decryption.AggregateShare;
@@ -15,10 +16,12 @@ import org.mixvote.crypto.shuffle.ShuffleProof;
 import org.mixvote.election.entry.AggregateShareMessage;
 import org.mixvote.election.entry.CommitmentMessage;
 import org.mixvote.election.entry.DecryptionShareMessage;
+import org.mixvote.election.entry.InlineProof;
 import org.mixvote.election.entry.PlaintextsMessage;
 import org.mixvote.election.entry.ReadyMessage;
 import org.mixvote.election.entry.ShareShard;
 import org.mixvote.election.entry.ShuffleMessage;
+import org.mixvote.election.manifest.ShuffleScheme;
 import org.mixvote.election.participant.TrusteeId;
 import org.mixvote.election.state.cascade.Lease;
 import org.mixvote.math.Point;
@@ -60,7 +63,9 @@ public final class PlaceholderMessages {
   }
 
   public ReadyMessage createReady(TrusteeId author, int attempt) {
-    return new ReadyMessage(attempt, createRollSizedBlob(author, RecordLayout.KEEP_LIST));
+    return getScheme().hasCommitments()
+        ? new ReadyMessage(attempt, createRollSizedBlob(author, RecordLayout.KEEP_LIST))
+        : new ReadyMessage(false, attempt, Optional.empty());
   }
 
   public ReadyMessage createWaiver(TrusteeId author) {
@@ -77,8 +82,13 @@ public final class PlaceholderMessages {
         lease.attempt(),
         lease.inputHash(),
         createBlob(outputHash, RecordLayout.CIPHERTEXT_LIST, ballotCount),
-        createBlob(hashName("reply for " + outputHash), RecordLayout.SHUFFLE_REPLY, ballotCount),
-        SHUFFLE_PROOF);
+        createBlob(
+            hashName("reply for " + outputHash),
+            RecordLayout.SHUFFLE_REPLY,
+            getScheme().getReplyRecordCount(ballotCount)),
+        getScheme().hasCommitments()
+            ? new InlineProof.TereliusWikstrom(SHUFFLE_PROOF)
+            : new InlineProof.BayerGroth(hashName("salt")));
   }
 
   public DecryptionShareMessage createShare(
@@ -120,6 +130,10 @@ public final class PlaceholderMessages {
       authors.forEach(
           author -> driver.postMessage(author, createAggregateShare(listHash, claimHash)));
     }
+  }
+
+  private ShuffleScheme getScheme() {
+    return election.getManifest().getShuffleScheme();
   }
 
   private StoredBlob createRollSizedBlob(TrusteeId author, RecordLayout layout) {

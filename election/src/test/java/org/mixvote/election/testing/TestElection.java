@@ -40,6 +40,7 @@ import org.mixvote.election.manifest.Question;
 import org.mixvote.election.manifest.Roll;
 import org.mixvote.election.manifest.RollSignatures;
 import org.mixvote.election.manifest.RuleSettings;
+import org.mixvote.election.manifest.ShuffleSettings;
 import org.mixvote.election.participant.Identity;
 import org.mixvote.election.participant.KeyFile;
 import org.mixvote.election.participant.Role;
@@ -75,6 +76,14 @@ public final class TestElection {
   /** Like {@link #RULE_SETTINGS}, which are those of version 2. */
   public static final RuleSettings VERSION_3_RULE_SETTINGS =
       createRuleSettings(/* verifiableShares= */ true);
+
+  /** Like {@link #VERSION_3_RULE_SETTINGS}, with the Bayer-Groth proof. */
+  public static final RuleSettings VERSION_4_RULE_SETTINGS =
+      VERSION_3_RULE_SETTINGS.withShuffle(ShuffleSettings.BAYER_GROTH);
+
+  /** Version 4 with the proof that has commitments. */
+  public static final RuleSettings VERSION_4_COMMITMENT_RULE_SETTINGS =
+      VERSION_3_RULE_SETTINGS.withShuffle(ShuffleSettings.TERELIUS_WIKSTROM);
 
   private static final Hash NONCE = Hash.compute("test nonce".getBytes(UTF_8));
   private static final int REGISTRAR_COUNT = 2;
@@ -218,6 +227,7 @@ public final class TestElection {
         /* suspensionWindowMs= */ 5000,
         CASCADE_WITH_DEADLINE.scaleTimes(20),
         verifiableShares,
+        /* shuffle= */ null,
         /* embargoTime= */ null);
   }
 

@@ -163,9 +163,9 @@ final class StepVerifier {
     ReplySums replySums =
         openReply(step, message.output().reference(), message.reply().reference());
     if (replySums.computeUntil(isDeferrable)) {
-      statement.verifyProof(message.proof(), inputSums, replySums);
+      statement.verifyProof(message.getTereliusWikstromProof(), inputSums, replySums);
     } else {
-      deferredSums = statement.deferProof(message.proof(), inputSums, replySums);
+      deferredSums = statement.deferProof(message.getTereliusWikstromProof(), inputSums, replySums);
       deferredSteps.add(step);
       step.recordDeferral();
     }
@@ -186,7 +186,9 @@ final class StepVerifier {
         findDefect(
             () ->
                 decodeStatement(step, message.output().reference())
-                    .verifyProof(message.proof(), step.openRecords(message.reply().reference())));
+                    .verifyProof(
+                        message.getTereliusWikstromProof(),
+                        step.openRecords(message.reply().reference())));
     if (ownDefect.isEmpty()) {
       hasDeferralFailed = true;
       checkDeferredSteps();

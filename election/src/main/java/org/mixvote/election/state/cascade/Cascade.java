@@ -13,12 +13,14 @@ import java.util.OptionalInt;
 import java.util.SortedMap;
 import org.mixvote.common.Hash;
 import org.mixvote.election.entry.CommitmentMessage;
+import org.mixvote.election.entry.InlineProof;
 import org.mixvote.election.entry.Logged;
 import org.mixvote.election.entry.ReadyMessage;
 import org.mixvote.election.entry.ShuffleMessage;
 import org.mixvote.election.entry.VerdictMessage;
 import org.mixvote.election.manifest.CascadeRules;
 import org.mixvote.election.manifest.Manifest;
+import org.mixvote.election.manifest.ShuffleScheme;
 import org.mixvote.election.participant.Role;
 import org.mixvote.election.participant.TrusteeId;
 import org.mixvote.election.state.ballots.CascadeInput;
@@ -120,7 +122,7 @@ public final class Cascade {
   }
 
   public Optional<StoredBlob> findKeepList(TrusteeId trustee) {
-    return queue.findRequest(trustee).map(ReadyMessage::keepList);
+    return queue.findRequest(trustee).flatMap(ReadyMessage::keepList);
   }
 
   /**
@@ -249,7 +251,7 @@ public final class Cascade {
         () -> trustee + " is already ready for attempt " + ready.attempt());
     rejectIf(
         findKeepList(trustee)
-            .filter(first -> !first.reference().equals(ready.keepList().reference()))
+            .filter(first -> !first.reference().equals(ready.keepList().orElseThrow().reference()))
             .isPresent(),
         INVALID_CONTENT,
         () -> "the keep list of " + trustee + " differs from that of its first attempt");
@@ -264,6 +266,12 @@ public final class Cascade {
 
   public Cascade withShuffle(Logged<ShuffleMessage> shuffle, BoardClock clock) {
     TrusteeId author = shuffle.author();
+    ShuffleScheme scheme = manifest.getShuffleScheme();
+    rejectIf(
+        shuffle.message().proof() instanceof InlineProof.TereliusWikstrom
+            != scheme.hasCommitments(),
+        INVALID_CONTENT,
+        () -> "the entry's format version is not that of the shuffle proof " + scheme.getName());
     requireUnsealed();
     getEligibility()
         .requireOpenAttempt(author, shuffle.message().attempt(), queue.getLeaseAttempt(author));

@@ -68,8 +68,14 @@ record Eligibility(
         () -> trustee + " gets no attempt " + attempt);
   }
 
-  /** Returns the status of the trustee's commitment; one that is not logged counts as pending. */
+  /**
+   * Returns the status of the trustee's commitment. One that is not logged counts as pending, or as
+   * accepted if the shuffle proof needs none.
+   */
   ReviewStatus getCommitmentStatus(TrusteeId trustee) {
+    if (!manifest.getShuffleScheme().hasCommitments()) {
+      return ReviewStatus.ACCEPTED;
+    }
     Review<CommitmentMessage> commitment = commitments.get(trustee);
     return commitment == null ? ReviewStatus.PENDING : commitment.status();
   }

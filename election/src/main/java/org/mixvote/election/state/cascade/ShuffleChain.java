@@ -10,6 +10,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.stream.Stream;
 import org.mixvote.common.Hash;
+import org.mixvote.election.entry.InlineProof;
 import org.mixvote.election.entry.Logged;
 import org.mixvote.election.entry.ShuffleMessage;
 import org.mixvote.election.entry.VerdictMessage;
@@ -92,11 +93,14 @@ record ShuffleChain(
         .decideInOrder(manifest);
   }
 
+  /** A Bayer-Groth proof has fresh masks at each attempt, so only its output must repeat. */
   private static boolean isEquivocation(ShuffleMessage first, ShuffleMessage second) {
+    boolean isProofAdmissible =
+        second.proof() instanceof InlineProof.BayerGroth
+            || (first.reply().reference().equals(second.reply().reference())
+                && first.proof().equals(second.proof()));
     return first.inputHash().equals(second.inputHash())
-        && !(first.getOutputHash().equals(second.getOutputHash())
-            && first.reply().reference().equals(second.reply().reference())
-            && first.proof().equals(second.proof()));
+        && !(first.getOutputHash().equals(second.getOutputHash()) && isProofAdmissible);
   }
 
   private ShuffleChain decideInOrder(Manifest manifest) {

@@ -1,0 +1,84 @@
+package org.mixvote.election.manifest;
+
+import org.mixvote.crypto.records.RecordLayout;
+import org.mixvote.election.json.Constraints;
+
+/**
+ * The proof of shuffle that an election uses, with the entries and blobs that follow from it.
+ * Verifiers and trustees select their implementation by this value.
+ */
+public sealed interface ShuffleScheme {
+  /** The scheme of all manifests before version 4. */
+  ShuffleScheme TERELIUS_WIKSTROM = new TereliusWikstrom();
+
+  /** Returns the value of {@code shuffle_proof} that selects this scheme. */
+  String getName();
+
+  /** Tells whether a trustee needs an accepted commitment and a keep list before it shuffles. */
+  boolean hasCommitments();
+
+  /** Returns the number of 32-byte records in the reply blob of a shuffle. */
+  int getReplyRecordCount(int ballotCount);
+
+  /** A permutation is committed before the close, in the format that Verificatum verifies. */
+  record TereliusWikstrom() implements ShuffleScheme {
+    public static final String NAME = "terelius-wikstrom";
+
+    @Override
+    public String getName() {
+      return NAME;
+    }
+
+    @Override
+    public boolean hasCommitments() {
+      return true;
+    }
+
+    @Override
+    public int getReplyRecordCount(int ballotCount) {
+      return RecordLayout.SHUFFLE_REPLY.getRecordCount(ballotCount);
+    }
+  }
+
+  /**
+   * The whole proof is one blob, and nothing precedes the close.
+   *
+   * @param roundLimit each round halves most of the proof, and adds one list multiplication to
+   *     proving
+   */
+  record BayerGroth(int roundLimit) implements ShuffleScheme {
+    public static final String NAME = "bayer-groth";
+    public static final int DEFAULT_ROUND_LIMIT = 1;
+    public static final int MAXIMUM_ROUND_LIMIT = 6;
+
+    public BayerGroth {
+      Constraints.requireRange("round_limit", roundLimit, 0, MAXIMUM_ROUND_LIMIT);
+    }
+
+    @Override
+    public String getName() {
+      return NAME;
+    }
+
+    @Override
+    public boolean hasCommitments() {
+      return false;
+    }
+
+    @Override
+    public int getReplyRecordCount(int ballotCount) {
+      int m = 1;
+      while (m < 64 && m * m < ballotCount) {
+        m *= 2;
+      }
+      long n = Math.max(2, Math.ceilDiv(ballotCount, m));
+      int r = Math.min(roundLimit, Integer.numberOfTrailingZeros(m));
+      int l = m >> r;
+      long byteCount =
+          m == 1
+              ? 297 + 32 * (3 * n + 4)
+              : 33L * (5 * m + 6 * r + l + 7) + 32 * ((4 + l) * n + l + 6);
+      return Math.toIntExact(Math.ceilDiv(byteCount, 32));
+    }
+  }
+}
