@@ -11,4 +11,6 @@
 - **Tests.** `RebuildTest`.
 - **Failed again.** A third tester (model) excluded the renamed row too, and the former row won, with a warning. `selectRow` dropped such a row before its id was recorded. If all rows were excluded, the sample was empty.
   Now every unmatched row's id is recorded, a malformed row counts as possibly excluded, and an excluded row enters the sample if its voter has no other. No tester has tried this version.
-- **Open,** by reading: a former row can win if the current row's id is unreadable, or if that row is renamed and `--where` is omitted.
+- **Two more cases,** found by reading: the current row's id is unreadable, or that row is renamed or invalid and `--where` is omitted. Guessing where a shifted id went missed joined cells,
+  so any unmatched row that is malformed or has no valid id now blocks every row that may be a former one. Every row may be one if a status column has no filter.
+  Cost: such a line must be corrected or deleted before a rebuild that uses an excluded row.

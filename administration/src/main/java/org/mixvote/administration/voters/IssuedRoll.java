@@ -12,6 +12,7 @@ import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.apache.commons.io.function.IOConsumer;
 import org.mixvote.administration.input.CsvReader;
+import org.mixvote.common.Hash;
 import org.mixvote.common.MalformedDataException;
 
 /**
@@ -28,7 +29,14 @@ final class IssuedRoll {
   private final VoterColumns columns;
   private final List<Candidate> group = new ArrayList<>();
   private final LongStream.Builder unmatchedIds = LongStream.builder();
+  private final LongStream.Builder validUnmatchedIds = LongStream.builder();
   private long[] sortedUnmatchedIds = {};
+  private long[] sortedValidUnmatchedIds = {};
+
+  /** The first unmatched row whose id is unreadable. It may be any voter's current row. */
+  private long firstUnidentifiedLineNumber = Long.MAX_VALUE;
+
+  private boolean hasUnusedStatus;
   private int acceptedCount;
   private long overriddenExclusionCount;
 
@@ -57,30 +65,35 @@ final class IssuedRoll {
   }
 
   /** Thread-safe. Records the id of a row for which {@link #findVoter} finds nobody. */
-  synchronized void recordUnmatchedRow(CsvReader.Row row) {
-    unmatchedIds.add(ByteBuffer.wrap(RowSorter.hashRow(columns, row).toBytes()).getLong());
+  synchronized void recordUnmatchedRow(CsvReader.Row row, boolean isMalformed) {
+    Optional<Hash> idHash = isMalformed ? Optional.empty() : RowSorter.findIdHash(columns, row);
+    if (idHash.isPresent()) {
+      unmatchedIds.add(readPrefix(idHash.get().toBytes()));
+    } else {
+      firstUnidentifiedLineNumber = Math.min(firstUnidentifiedLineNumber, row.firstLineNumber());
+    }
   }
 
-  /** Thread-safe. Records the cells to which an unmatched, malformed row's id may have shifted. */
-  void recordShiftedIds(CsvReader.Row row) {
-    int columnCount = columns.getHeader().cellCount();
-    for (int offset : List.of(-1, 1, row.cells().size() - columnCount)) {
-      List<String> cells =
-          IntStream.range(offset, offset + columnCount)
-              .mapToObj(index -> index < 0 ? "" : row.getCell(index))
-              .toList();
-      recordUnmatchedRow(
-          new CsvReader.Row(row.firstLineNumber(), row.lines(), cells, row.isMisquoted()));
-    }
+  /** Thread-safe. Records that an unmatched row is selected and valid, as after a name change. */
+  synchronized void recordValidUnmatchedRow(CsvReader.Row row) {
+    validUnmatchedIds.add(readPrefix(RowSorter.hashRow(columns, row).toBytes()));
   }
 
   /**
    * Accepts each voter's first row of the best kind, unless another row may be the current one.
    * Returns the number of accepted rows.
+   *
+   * @param hasUnusedStatus whether a status column has no filter, so that any row may be a former
+   *     one
    */
   int filterCandidates(
-      ExternalSorter candidates, ImportReport report, IOConsumer<Candidate> consumer)
+      ExternalSorter candidates,
+      boolean hasUnusedStatus,
+      ImportReport report,
+      IOConsumer<Candidate> consumer)
       throws IOException {
+    this.hasUnusedStatus = hasUnusedStatus;
+    sortedValidUnmatchedIds = validUnmatchedIds.build().sorted().toArray();
     sortedUnmatchedIds = unmatchedIds.build().sorted().toArray();
     candidates.drainRecords(
         record -> {
@@ -132,28 +145,45 @@ final class IssuedRoll {
   }
 
   private Optional<String> findConflict(Candidate first) {
-    boolean isPossiblyExcluded =
+    boolean isUnselected =
         first.getKind() == Candidate.Kind.EXCLUDED || first.getKind() == Candidate.Kind.MALFORMED;
-    if (isPossiblyExcluded
-        && containsPrefix(
-            sortedUnmatchedIds, RowSorter.hashId(first.decodeVoter().id()).toBytes())) {
+    boolean isPossiblyFormer = isUnselected || hasUnusedStatus;
+    String advice = hasUnusedStatus ? "pass --where, or " : "";
+    Optional<Candidate> differentRow =
+        group.stream()
+            .filter(
+                row ->
+                    (isPossiblyFormer || row.getKind() == first.getKind())
+                        && !row.getPersonHash().equals(first.getPersonHash()))
+            .findFirst();
+    if (differentRow.isPresent()) {
       return Optional.of(
-          "has the issued name only in an excluded or malformed row; keep only its current row, with that name");
+          "has different names or addresses on lines %s and %s; %skeep only the current row"
+              .formatted(first.getLineNumber(), differentRow.get().getLineNumber(), advice));
     }
-    return group.stream()
-        .filter(
-            row ->
-                (isPossiblyExcluded || row.getKind() == first.getKind())
-                    && !row.getPersonHash().equals(first.getPersonHash()))
-        .findFirst()
-        .map(
-            other ->
-                "has different names or addresses on lines %s and %s; keep only the current row"
-                    .formatted(first.getLineNumber(), other.getLineNumber()));
+    String subject =
+        isUnselected
+            ? "has the issued name only in an excluded or malformed row"
+            : "has the issued name in a row that may be a former one";
+    if (containsPrefix(
+        isPossiblyFormer ? sortedUnmatchedIds : sortedValidUnmatchedIds,
+        RowSorter.hashId(first.decodeVoter().id()).toBytes())) {
+      return Optional.of(
+          "%s; %skeep only its current row, with that name".formatted(subject, advice));
+    }
+    return isPossiblyFormer && firstUnidentifiedLineNumber != Long.MAX_VALUE
+        ? Optional.of(
+            "%s, and line %s, whose id is unreadable, may be its current row; %scorrect or delete that line"
+                .formatted(subject, firstUnidentifiedLineNumber, advice))
+        : Optional.empty();
   }
 
   private static boolean containsPrefix(long[] sortedPrefixes, byte[] bytes) {
-    return Arrays.binarySearch(sortedPrefixes, ByteBuffer.wrap(bytes).getLong()) >= 0;
+    return Arrays.binarySearch(sortedPrefixes, readPrefix(bytes)) >= 0;
+  }
+
+  private static long readPrefix(byte[] bytes) {
+    return ByteBuffer.wrap(bytes).getLong();
   }
 
   /** Returns the row's id as each release reads it. An issued roll may have 1234 and 1'234.00. */

@@ -14,6 +14,7 @@ import java.util.Optional;
  * @param filters for each header, the values of which a row must have one
  * @param ignoredColumns headers that give no field and do not decide who may vote
  * @param hasHeader if false, the columns are named by their numbers, from 1
+ * @param allowsShortRows whether a row may omit the empty cells at its end
  * @param country the ISO 3166 code for addresses without a country; inferred if absent
  */
 public record ListOptions(
@@ -22,7 +23,8 @@ public record ListOptions(
     List<String> ignoredColumns,
     Charset encoding,
     boolean hasHeader,
+    boolean allowsShortRows,
     Optional<String> country) {
   public static final ListOptions DEFAULT =
-      new ListOptions(Map.of(), Map.of(), List.of(), UTF_8, true, Optional.empty());
+      new ListOptions(Map.of(), Map.of(), List.of(), UTF_8, true, false, Optional.empty());
 }

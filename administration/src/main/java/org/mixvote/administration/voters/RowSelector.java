@@ -121,7 +121,11 @@ final class RowSelector {
     return OptionalInt.empty();
   }
 
-  boolean hasStatusHeader(int index) {
+  Set<Integer> getFilterIndexes() {
+    return filters.keySet();
+  }
+
+  private boolean hasStatusHeader(int index) {
     return index < header.names().size()
         && STATUS_HEADER.matcher(Spelling.foldKey(header.names().get(index))).find();
   }
@@ -156,6 +160,19 @@ final class RowSelector {
 
   /** Refuses the list if an unused column distinguishes the selected rows by their status. */
   void requireNoUnusedStatus() {
+    List<String> causes = describeUnusedStatusColumns();
+    if (!causes.isEmpty()) {
+      throw new MalformedDataException(
+          String.join("; ", causes)
+              + "; select the eligible rows with one --where HEADER=VALUE for each value, or pass --ignore-column HEADER");
+    }
+  }
+
+  boolean hasUnusedStatus() {
+    return !describeUnusedStatusColumns().isEmpty();
+  }
+
+  private List<String> describeUnusedStatusColumns() {
     List<String> causes = new ArrayList<>();
     observedValues.forEach(
         (index, counts) -> {
@@ -170,11 +187,7 @@ final class RowSelector {
                         ValueCounts.formatCounts(counts.toMap())));
           }
         });
-    if (!causes.isEmpty()) {
-      throw new MalformedDataException(
-          String.join("; ", causes)
-              + "; select the eligible rows with one --where HEADER=VALUE for each value, or pass --ignore-column HEADER");
-    }
+    return causes;
   }
 
   /** Describes the unused columns that may hold a status or a part of the address. */

@@ -8,6 +8,7 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Optional;
 import org.apache.commons.io.function.IOConsumer;
 import org.mixvote.administration.input.CsvReader;
 import org.mixvote.common.ByteReader;
@@ -42,10 +43,16 @@ final class RowSorter implements Closeable {
 
   /** Is equal for all spreadsheet forms of a valid id. */
   static Hash hashRow(VoterColumns columns, CsvReader.Row row) {
+    return findIdHash(columns, row).orElseGet(() -> encodeCells(row).toHash());
+  }
+
+  /** Returns empty if the id of {@code row} is invalid. */
+  static Optional<Hash> findIdHash(VoterColumns columns, CsvReader.Row row) {
     try {
-      return hashId(VoterCells.parseId(columns.readCells(row, FieldName.of(VoterField.ID))));
+      return Optional.of(
+          hashId(VoterCells.parseId(columns.readCells(row, FieldName.of(VoterField.ID)))));
     } catch (MalformedDataException _) {
-      return encodeCells(row).toHash();
+      return Optional.empty();
     }
   }
 

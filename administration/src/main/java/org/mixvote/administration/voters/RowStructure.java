@@ -1,58 +1,68 @@
 package org.mixvote.administration.voters;
 
 import java.util.List;
-import java.util.Map;
 import java.util.Optional;
 import java.util.stream.IntStream;
 import org.mixvote.administration.input.CsvReader;
-import org.mixvote.administration.voters.ShiftedRows.Finding;
 import org.mixvote.common.MalformedDataException;
 
-/** Checks that the cells of a sample of rows belong to the header's columns. */
+/** Checks that the cells of a row belong to the header's columns. */
 final class RowStructure {
   private static final int MINIMUM_HEADER_LETTER_COUNT = 2;
 
   private final CsvReader.Header header;
   private final List<String> foldedNames;
   private final List<Integer> idIndexes;
-  private final int minimumCellCount;
-  private final CellCountCheck cellCountCheck;
-  private final Map<Long, Finding> shiftFindings;
+  private final int requiredCellCount;
+  private final boolean allowsShortRows;
 
-  RowStructure(
-      VoterColumns columns,
-      RowSelector selector,
-      CellCountCheck cellCountCheck,
-      List<CsvReader.Row> sample) {
-    this.cellCountCheck = cellCountCheck;
-    minimumCellCount = selector.getMinimumCellCount();
+  /** {@code requiredCellCount} applies even if {@code allowsShortRows} is set. */
+  RowStructure(VoterColumns columns, int requiredCellCount, boolean allowsShortRows) {
+    this.requiredCellCount = requiredCellCount;
+    this.allowsShortRows = allowsShortRows;
     header = columns.getHeader();
     foldedNames = header.names().stream().map(Spelling::foldKey).toList();
     idIndexes = columns.getIndexes(FieldName.of(VoterField.ID));
-    shiftFindings =
-        new ShiftedRows(
-                header, selector, sample.stream().filter(row -> findError(row).isEmpty()).toList())
-            .checkRows();
   }
 
-  /** Describes why the cells of {@code row}, which is in the sample, may not match the columns. */
-  Optional<Finding> checkRow(CsvReader.Row row) {
-    return findError(row)
-        .or(() -> findCellCountError(row))
-        .map(cause -> new Finding(true, cause))
-        .or(() -> Optional.ofNullable(shiftFindings.get(row.firstLineNumber())));
-  }
-
-  private Optional<String> findCellCountError(CsvReader.Row row) {
-    return cellCountCheck.hasWrongCellCount(row)
-        ? Optional.of(ShiftedRows.describeCellCount(header, row.cells().size(), header.cellCount()))
-        : Optional.empty();
-  }
-
-  private Optional<String> findError(CsvReader.Row row) {
+  /** Completes "the row" with the reason why its cells do not match the columns. */
+  Optional<String> findError(CsvReader.Row row) {
+    if (row.isMisquoted()) {
+      return header.findSyntaxError(row, requiredCellCount);
+    }
+    if (repeatsHeader(row)) {
+      return Optional.of("repeats the header");
+    }
+    int cellCount = row.cells().size();
+    if (cellCount > header.cellCount()) {
+      return describeCellCount(
+          row,
+          "check for an unquoted separator"
+              + (header.isPresent() && row.getCell(cellCount - 1).isEmpty()
+                  ? ", or end the header with a separator if every row ends with one"
+                  : ""));
+    }
+    if (cellCount < requiredCellCount) {
+      return describeCellCount(row, "check for a missing separator");
+    }
+    if (cellCount < header.cellCount() && !allowsShortRows) {
+      return describeCellCount(
+          row,
+          "check for a missing separator, or pass --allow-short-rows if the export omits empty cells at the end of a row");
+    }
     return header
-        .findSyntaxError(row, minimumCellCount)
-        .or(() -> repeatsHeader(row) ? Optional.of("repeats the header") : Optional.empty());
+        .findSyntaxError(row, requiredCellCount)
+        .map(_ -> "has a value after the last named column; check for an unquoted separator");
+  }
+
+  private Optional<String> describeCellCount(CsvReader.Row row, String advice) {
+    return Optional.of(
+        "has %s cells, but the %s has %s; %s"
+            .formatted(
+                row.cells().size(),
+                header.isPresent() ? "header" : "first row",
+                header.cellCount(),
+                advice));
   }
 
   /** Refuses the list if {@code row} is the header of an appended file with other columns. */

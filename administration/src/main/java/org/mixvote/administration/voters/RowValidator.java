@@ -2,7 +2,6 @@ package org.mixvote.administration.voters;
 
 import java.io.IOException;
 import java.nio.file.Path;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
@@ -11,7 +10,6 @@ import java.util.stream.Stream;
 import org.apache.commons.io.function.IORunnable;
 import org.jspecify.annotations.Nullable;
 import org.mixvote.administration.input.CsvReader;
-import org.mixvote.administration.voters.ShiftedRows.Finding;
 import org.mixvote.common.Hash;
 import org.mixvote.common.MalformedDataException;
 import org.mixvote.election.json.Constraints;
@@ -35,16 +33,13 @@ final class RowValidator {
   private final AssignmentKey key;
   private final Optional<IssuedRoll> issuedRoll;
   private final EnclosedRows enclosedRows;
-  private final IrregularRows irregularRows;
+  private final RowStructure structure;
+  private final ExclusionCheck exclusionCheck;
   private final ImportReport report;
   private final ExternalSorter candidates;
   private final BatchPipeline<SelectedRow> pipeline = new BatchPipeline<>(this::validateBatch);
-  private List<CsvReader.Row> pendingRows = new ArrayList<>();
-  private List<CsvReader.Row> previousRows = List.of();
-  private int sampleCharacterCount;
   private Optional<String> country;
   private @Nullable VoterParser parser;
-  private @Nullable CellCountCheck cellCountCheck;
   private int batchCharacterCount;
   private long rowCount;
   private long emptyCount;
@@ -52,18 +47,20 @@ final class RowValidator {
   RowValidator(
       VoterColumns columns,
       RowSelector selector,
-      Optional<String> country,
+      ListOptions options,
       AssignmentKey key,
       Optional<IssuedRoll> issuedRoll,
       ImportReport report,
       ExternalSorter candidates) {
     this.columns = columns;
     this.selector = selector;
-    this.country = country;
+    country = options.country();
     this.key = key;
     this.issuedRoll = issuedRoll;
     enclosedRows = new EnclosedRows(columns, selector);
-    irregularRows = new IrregularRows(columns, selector.getMinimumCellCount());
+    structure =
+        new RowStructure(columns, selector.getRequiredCellCount(), options.allowsShortRows());
+    exclusionCheck = new ExclusionCheck(selector, columns, options.allowsShortRows(), report);
     this.report = report;
     this.candidates = candidates;
   }
@@ -76,12 +73,11 @@ final class RowValidator {
     try (pipeline;
         RowSorter sorter = new RowSorter(columns, temporaryDirectory)) {
       csv.readRows(row -> splitRow(csv, row, sorter));
-      sorter.drainRows(this::addPendingRow);
-      selectLastRows();
-      sorter.drainRepeatedRows(this::addPendingRow);
-      selectLastRows();
+      sorter.drainRows(this::selectRow);
+      sorter.drainRepeatedRows(this::selectRow);
       pipeline.submitBatch();
     }
+    exclusionCheck.reportDeferredWarnings();
     for (CsvReader.Row row : csv.listTitleRows()) {
       if (resemblesVoter(row)) {
         report.addWarning(
@@ -128,57 +124,26 @@ final class RowValidator {
       return;
     }
     Constraints.requireRange("the row count", rowCount - emptyCount, 0, MAXIMUM_ROW_COUNT);
-    irregularRows.observeRow(row);
     sorter.addRow(row);
-  }
-
-  private void addPendingRow(CsvReader.Row row) throws IOException {
-    pendingRows.add(row);
-    sampleCharacterCount += countCharacters(row);
-    if (pendingRows.size() == SAMPLE_SIZE || sampleCharacterCount > MAXIMUM_BATCH_CHARACTER_COUNT) {
-      previousRows = pendingRows;
-      selectPendingRows(pendingRows);
-    }
-  }
-
-  /** The last rows may be too few to compare with each other. */
-  private void selectLastRows() throws IOException {
-    previousRows = Stream.concat(previousRows.stream(), pendingRows.stream()).toList();
-    selectPendingRows(previousRows);
-  }
-
-  private void selectPendingRows(List<CsvReader.Row> sample) throws IOException {
-    if (cellCountCheck == null) {
-      cellCountCheck =
-          new CellCountCheck(
-              columns.getHeader(), selector.getMinimumCellCount(), sample, irregularRows);
-    }
-    RowStructure structure = new RowStructure(columns, selector, cellCountCheck, sample);
-    for (CsvReader.Row row : pendingRows) {
-      selectRow(structure, row);
-    }
-    pendingRows = new ArrayList<>();
-    sampleCharacterCount = 0;
   }
 
   /**
    * A malformed row is never excluded, because its filtered cells may be those of other columns.
    */
-  private void selectRow(RowStructure rowStructure, CsvReader.Row row) throws IOException {
+  private void selectRow(CsvReader.Row row) throws IOException {
     if (issuedRoll.isEmpty()) {
-      rowStructure.requireSameColumnOrder(row);
+      structure.requireSameColumnOrder(row);
     }
-    Optional<Finding> finding = rowStructure.checkRow(row);
-    Optional<String> structureError = finding.filter(Finding::isRejection).map(Finding::cause);
-    if (finding.isPresent() && structureError.isEmpty()) {
-      report.addWarning(row.firstLineNumber(), "the row " + finding.get().cause());
+    Optional<String> structureError = structure.findError(row);
+    if (structureError.isEmpty()) {
+      exclusionCheck.observeRow(row);
     }
     boolean isExcluded = structureError.isEmpty() && !selector.selectRow(row);
     if (isExcluded && issuedRoll.flatMap(roll -> roll.findVoter(row)).isEmpty()) {
       if (issuedRoll.isEmpty()) {
         addExcludedRow(row);
       } else {
-        issuedRoll.get().recordUnmatchedRow(row);
+        issuedRoll.get().recordUnmatchedRow(row, /* isMalformed= */ false);
       }
       return;
     }
@@ -269,18 +234,15 @@ final class RowValidator {
     long lineNumber = row.firstLineNumber();
     Optional<Voter> issuedVoter = issuedRoll.flatMap(roll -> roll.findVoter(row));
     if (issuedRoll.isPresent() && issuedVoter.isEmpty()) {
-      issuedRoll.get().recordUnmatchedRow(row);
-      if (selected.structureError().isPresent()) {
-        issuedRoll.get().recordShiftedIds(row);
-      }
+      issuedRoll.get().recordUnmatchedRow(row, selected.structureError().isPresent());
     }
     try {
       if (selected.structureError().isPresent()) {
-        throw new MalformedDataException(
-            "the row " + selected.structureError().get() + describeCellError(rowParser, row));
+        throw new MalformedDataException("the row " + selected.structureError().get());
       }
       VoterParser.ParsedRow parsed = rowParser.parseRow(row);
       if (issuedRoll.isPresent() && issuedVoter.isEmpty()) {
+        issuedRoll.get().recordValidUnmatchedRow(row);
         throw new MalformedDataException("the roll parts have no voter with this id and name");
       }
       return prepareCandidate(Candidate.Kind.VALID, parsed, issuedVoter, selected);
@@ -304,18 +266,6 @@ final class RowValidator {
           unchecked,
           issuedVoter,
           selected);
-    }
-  }
-
-  /** In a row with too many cells, an invalid one shows where they are shifted. */
-  private String describeCellError(VoterParser rowParser, CsvReader.Row row) {
-    try {
-      if (row.cells().size() > columns.getHeader().cellCount()) {
-        rowParser.parseRow(row);
-      }
-      return "";
-    } catch (MalformedDataException error) {
-      return " (" + error.getMessage() + ")";
     }
   }
 

@@ -17,6 +17,8 @@ import org.mixvote.common.MalformedDataException;
 
 /** A CSV export of the electoral register. Reading it takes memory independent of its row count. */
 public record VoterList(Path file, ListOptions options) {
+  static final String ENCODING_ADVICE = ", or name its encoding, as in --encoding windows-1252";
+
   private static final long MAXIMUM_BYTE_COUNT = 16L << 30;
 
   /** Checks every row, and creates {@code reportFile}. */
@@ -51,7 +53,7 @@ public record VoterList(Path file, ListOptions options) {
         file,
         MAXIMUM_BYTE_COUNT,
         options.encoding(),
-        ", or name its encoding, as in --encoding windows-1252",
+        ENCODING_ADVICE,
         reader -> sortRows(openCsv(reader), key, issued, reportFile, store));
   }
 
@@ -98,11 +100,12 @@ public record VoterList(Path file, ListOptions options) {
       Optional<IssuedRoll> roll =
           issued.map(assignment -> new IssuedRoll(assignment, key, columns));
       RowValidator validator =
-          new RowValidator(columns, selector, options.country(), key, roll, report, candidates);
+          new RowValidator(columns, selector, options, key, roll, report, candidates);
       validator.validateRows(csv, directory);
       int acceptedCount;
       if (roll.isPresent()) {
-        acceptedCount = roll.get().filterCandidates(candidates, report, consumer);
+        acceptedCount =
+            roll.get().filterCandidates(candidates, selector.hasUnusedStatus(), report, consumer);
       } else {
         selector.requireNoUnusedStatus();
         try (DuplicateFilter filter = new DuplicateFilter(directory, report, consumer)) {

@@ -186,11 +186,6 @@ final class VoterParser {
       return code.get();
     }
     String language = "%.40s".formatted(text.replaceAll("\\p{C}", ""));
-    if (row.cells().size() > columns.getHeader().cellCount()) {
-      throw new MalformedDataException(
-          "the row has more cells than the header, and language \"%s\" is not a language; check for an unquoted separator"
-              .formatted(language));
-    }
     warnings.add(
         "language \"%s\" is not a language such as de, fr-CH or English".formatted(language));
     return language;

@@ -7,7 +7,10 @@ import java.nio.ByteBuffer;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collection;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.function.IntPredicate;
 import java.util.zip.CRC32C;
 import org.apache.commons.io.function.IOConsumer;
@@ -66,6 +69,35 @@ public record VoterStore(Path file, int rollSize) {
           }
         });
     return matches;
+  }
+
+  /**
+   * Returns the voters of each of {@code ids} that is on the roll, in one pass. An id with several
+   * voters is ambiguous: it equals each of theirs only without its separators.
+   */
+  public Map<RegisterId, List<NumberedVoter>> findVoters(Collection<RegisterId> ids)
+      throws IOException {
+    Map<String, List<NumberedVoter>> votersByFoldedId = new HashMap<>();
+    ids.forEach(id -> votersByFoldedId.put(id.folded(), new ArrayList<>(1)));
+    readVoters(
+        _ -> true,
+        entry -> {
+          List<NumberedVoter> matches =
+              votersByFoldedId.get(RegisterId.of(entry.voter().id()).folded());
+          if (matches != null) {
+            matches.add(entry);
+          }
+        });
+    Map<RegisterId, List<NumberedVoter>> votersById = new HashMap<>();
+    for (RegisterId id : ids) {
+      List<NumberedVoter> matches = votersByFoldedId.getOrDefault(id.folded(), List.of());
+      List<NumberedVoter> exactMatches =
+          matches.stream().filter(entry -> RegisterId.of(entry.voter().id()).equals(id)).toList();
+      if (!matches.isEmpty()) {
+        votersById.put(id, exactMatches.isEmpty() ? matches : exactMatches);
+      }
+    }
+    return votersById;
   }
 
   static void writeHeader(OutputStream output) throws IOException {

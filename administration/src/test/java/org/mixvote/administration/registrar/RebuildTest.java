@@ -47,7 +47,13 @@ class RebuildTest {
 
   private static final ListOptions ACTIVE_ROWS =
       new ListOptions(
-          Map.of(), Map.of("status", List.of("Active")), List.of(), UTF_8, true, Optional.empty());
+          Map.of(),
+          Map.of("status", List.of("Active")),
+          List.of(),
+          UTF_8,
+          true,
+          false,
+          Optional.empty());
 
   @TempDir Path directory;
   private TestSetup setup;
@@ -61,7 +67,7 @@ class RebuildTest {
 
   @Test
   void acceptsExactlyTheVotersOfTheRollParts() throws IOException {
-    ImportSummary summary = rebuildDirectory(LIST);
+    ImportSummary summary = rebuildDirectory(LIST, ACTIVE_ROWS);
     RegistrarDirectory rebuilt =
         new RegistrarDirectory(directory.resolve("rebuilt"), original.getKey());
 
@@ -88,7 +94,8 @@ class RebuildTest {
   @Test
   void prefersAnInvalidRowToOneWithShiftedCells() throws IOException {
     rebuildDirectory(
-        LIST.replace("104,Voter 104,", "104,Voter 104,Old Road, 1,,Moved,x\n104,Voter 104,"));
+        LIST.replace("104,Voter 104,", "104,Voter 104,Old Road, 1,,Moved,x\n104,Voter 104,"),
+        ACTIVE_ROWS);
 
     assertThat(
             RegistrarDirectory.openVoters(directory.resolve("rebuilt"))
@@ -171,6 +178,7 @@ class RebuildTest {
           Old Road 1,,Moved,    | New Name,Way 10,,Inactive,  | has the issued name only in
           Old Road, 1,,Moved,x  | New Name,Way 10,,Active,    | has the issued name only in
           Old Road, 1,,Moved,x  | New Name,Way 10,,Inactive,  | has the issued name only in
+          Old Road 1,,Active,   | New Name,Way 10,,Active,    | may be a former one
           Old Road, 1,,Moved,x  | Voter 110,Way 10,,Inactive, | addresses on lines 16 and 17
           """)
   void refusesAFormerAddressBesideARenamedOrExcludedRow(
@@ -193,6 +201,37 @@ class RebuildTest {
     assertThatThrownBy(() -> rebuildDirectory(text, ACTIVE_ROWS))
         .hasMessageContaining("conflicting rows");
     assertThat(directory.resolve("report")).content(UTF_8).contains("has the issued name only in");
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          1.1E+2,Voter 110,New Road 9,Active | true  | whose id is unreadable
+          ,New Name,New Road 9,Active        | true  | whose id is unreadable
+          110 Voter 110,New Road 9,Active    | true  | whose id is unreadable
+          "#N/A",Voter 110,New Road 9,Active | false | whose id is unreadable
+          110,New Name,New Road 9,Active     | false | may be a former one; pass --where
+          110,New Name,CONFIDENTIAL,Active   | false | may be a former one; pass --where
+          110,Voter 110,New Road, 9,Active   | false | different names or addresses
+          """)
+  void refusesAFormerAddressBesideAnUnusableCurrentRow(
+      String currentRow, boolean hasFilter, String expectedCause) {
+    String text =
+        formatList("id,name,address,status", "$1,Way 1,Active")
+            .replace("Voter 110,Way 1,Active", "Voter 110,Old Road 1,Moved\n" + currentRow);
+
+    assertThatThrownBy(() -> rebuildDirectory(text, hasFilter ? ACTIVE_ROWS : ListOptions.DEFAULT))
+        .hasMessageContaining("conflicting rows");
+    assertThat(directory.resolve("report")).content(UTF_8).contains(expectedCause);
+  }
+
+  @Test
+  void acceptsSelectedRowsBesideAnUnreadableId() throws IOException {
+    String text = formatList("id,name,address,status", "$1,Way 1,Active") + "\n,Ann,Way 2,Active";
+
+    assertThat(rebuildDirectory(text, ACTIVE_ROWS).acceptedCount()).isEqualTo(TestSetup.ROLL_SIZE);
   }
 
   @Test

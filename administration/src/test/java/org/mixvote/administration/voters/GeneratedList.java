@@ -12,15 +12,6 @@ import java.util.stream.IntStream;
 
 /** A voter list whose columns, values, order and export format derive from a seed. */
 final class GeneratedList {
-  /** What an export does with the empty cells at the end of a row. */
-  enum Ending {
-    KEPT,
-    OMITTED,
-    EXTRA_SEPARATOR,
-    MIXED,
-    RARELY_EDITED
-  }
-
   enum Damage {
     SPLIT_WITH_SPACE,
     SPLIT,
@@ -47,14 +38,13 @@ final class GeneratedList {
   private final List<String> statuses;
   private final List<String> cities;
   private final List<List<String>> rows = new ArrayList<>();
-  private final List<Ending> rowEndings = new ArrayList<>();
   private final String separator;
-  private final Ending ending;
+  private final boolean omitsEmptyCells;
 
   GeneratedList(long seed) {
     random = new Random(new SplittableRandom(seed).nextLong());
     separator = choose(List.of(",", ",", ";", "\t", "|"));
-    ending = random.nextBoolean() ? Ending.OMITTED : choose(List.of(Ending.values()));
+    omitsEmptyCells = random.nextBoolean();
     statuses =
         choose(
             List.of(
@@ -77,28 +67,8 @@ final class GeneratedList {
     createRows(choose(List.of(3, 10, 60, 300, 1100)));
   }
 
-  Ending getEnding() {
-    return ending;
-  }
-
-  /** Tests whether some rows can omit a used cell, which is rejected. */
-  boolean canLackUsedCells() {
-    return ending != Ending.KEPT
-        && ending != Ending.EXTRA_SEPARATOR
-        && (columns.contains("language") || envelopeColumns.getLast().equals("address 2"));
-  }
-
-  /**
-   * Tests whether only the last row omits empty cells, so that it may as well lack another cell.
-   */
-  boolean hasSingleShortRow() {
-    return ending == Ending.RARELY_EDITED
-        && rowEndings.getLast() == Ending.OMITTED
-        && rows.getLast().getLast().isEmpty();
-  }
-
-  int getRowCount() {
-    return rows.size();
+  boolean omitsEmptyCells() {
+    return omitsEmptyCells;
   }
 
   Map<String, List<String>> getFilters() {
@@ -158,11 +128,8 @@ final class GeneratedList {
 
   private String formatRow(int rowIndex) {
     List<String> cells = new ArrayList<>(rows.get(rowIndex));
-    while (rowEndings.get(rowIndex) == Ending.OMITTED && cells.getLast().isEmpty()) {
+    while (omitsEmptyCells && cells.getLast().isEmpty()) {
       cells.removeLast();
-    }
-    if (rowEndings.get(rowIndex) == Ending.EXTRA_SEPARATOR) {
-      cells.add("");
     }
     return String.join(separator, cells);
   }
@@ -188,10 +155,6 @@ final class GeneratedList {
         cells.add(random.nextDouble() < filledShares.get(cells.size()) ? padding + cell : "");
       }
       rows.add(cells);
-      rowEndings.add(
-          ending == Ending.MIXED || (ending == Ending.RARELY_EDITED && rowIndex == rowCount - 1)
-              ? choose(List.of(Ending.KEPT, Ending.OMITTED, Ending.EXTRA_SEPARATOR))
-              : ending);
     }
   }
 

@@ -14,19 +14,32 @@ import java.util.Optional;
 record ImportedList(ImportSummary summary, List<String> ids, List<String> envelopes) {
   /** Selects the rows whose Status is Active, if the list has that column. */
   static ImportedList importText(Path parentDirectory, String text) throws IOException {
+    return importText(parentDirectory, text, /* allowsShortRows= */ false);
+  }
+
+  static ImportedList importText(Path parentDirectory, String text, boolean allowsShortRows)
+      throws IOException {
     return importText(
         parentDirectory,
         text,
-        text.contains("Status") ? Map.of("Status", List.of("Active")) : Map.of());
+        text.contains("Status") ? Map.of("Status", List.of("Active")) : Map.of(),
+        allowsShortRows);
   }
 
   static ImportedList importText(
       Path parentDirectory, String text, Map<String, List<String>> filters) throws IOException {
+    return importText(parentDirectory, text, filters, /* allowsShortRows= */ false);
+  }
+
+  private static ImportedList importText(
+      Path parentDirectory, String text, Map<String, List<String>> filters, boolean allowsShortRows)
+      throws IOException {
     Path directory = Files.createTempDirectory(parentDirectory, "import");
     ImportSummary summary =
         new VoterList(
                 Files.writeString(directory.resolve("list"), text),
-                new ListOptions(Map.of(), filters, List.of(), UTF_8, true, Optional.empty()))
+                new ListOptions(
+                    Map.of(), filters, List.of(), UTF_8, true, allowsShortRows, Optional.empty()))
             .importRows(
                 AssignmentKey.generate(), directory.resolve("report"), directory.resolve("store"));
     List<Voter> voters = new ArrayList<>();

@@ -8,18 +8,15 @@ import java.io.IOException;
 import java.io.StringReader;
 import java.nio.file.Path;
 import java.util.ArrayList;
-import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
-import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.mixvote.administration.input.CsvReader;
-import org.mixvote.common.Hash;
 
 class RowSorterTest {
   @TempDir private Path directory;
@@ -44,31 +41,6 @@ class RowSorterTest {
     assertThat(sortLineNumbers(idFormat)).hasSize(20).isEqualTo(sortLineNumbers("%s"));
   }
 
-  @Test
-  void repeatedHeadersDoNotDisplaceTheLastRowsSample() throws IOException {
-    String header = "id,name,address,city,Status,ward\n";
-    int lastId =
-        IntStream.range(0, 1000)
-            .boxed()
-            .max(Comparator.comparing(id -> Hash.compute(id.toString().getBytes(UTF_8))))
-            .orElseThrow();
-    String rows =
-        IntStream.range(0, 1000)
-            .mapToObj(
-                id ->
-                    id
-                        + (id == lastId
-                            ? ",Ann,Way 1, Rear,Bern,Active\n"
-                            : ",Ann,Way 1,Bern,Active\n"))
-            .collect(Collectors.joining());
-
-    ImportSummary summary =
-        ImportedList.importText(directory, header + rows + header.repeat(1000)).summary();
-
-    assertThat(summary.excludedCount()).isZero();
-    assertThat(summary.rejectedCount()).isEqualTo(1001);
-  }
-
   private List<Long> sortLineNumbers(String idFormat) throws IOException {
     String text =
         IntStream.range(703000, 703020)
@@ -76,7 +48,7 @@ class RowSorterTest {
             .collect(Collectors.joining("", "id,name,address\n", ""));
     CsvReader csv = CsvReader.open(new BufferedReader(new StringReader(text)), _ -> List.of());
     ListOptions options =
-        new ListOptions(Map.of(), Map.of(), List.of(), UTF_8, true, Optional.empty());
+        new ListOptions(Map.of(), Map.of(), List.of(), UTF_8, true, false, Optional.empty());
     List<Long> lineNumbers = new ArrayList<>();
     try (RowSorter sorter = new RowSorter(new VoterColumns(csv.getHeader(), options), directory)) {
       csv.readRows(sorter::addRow);

@@ -22,6 +22,9 @@ import org.junitpioneer.jupiter.ExpectedToFail;
 class RowStructureTest {
   private static final String HEADER = "id,first name,last name,street,zip,city,Status,ward,phone";
 
+  private static final String SPLIT_CITY_LIST =
+      "id,name,street,city,ward~1,Ann,Way 1,Bern~2,Bob,Way 2,Sion~3,Eve,Way 3,Thun,Nord~4,Ida,Way 4,Biel,Bienne";
+
   @TempDir Path directory;
 
   @ParameterizedTest
@@ -42,33 +45,50 @@ class RowStructureTest {
   }
 
   @Test
-  @ExpectedToFail("a clean list with a ward named Bienne has the same text")
-  void findsASplitCityInAListThatOmitsEmptyCells() throws IOException {
-    ImportedList list =
-        importText(
-            "id,name,street,city,ward~1,Ann,Way 1,Bern~2,Bob,Way 2,Sion~3,Eve,Way 3,Thun,Nord~4,Ida,Way 4,Biel,Bienne");
-
-    assertThat(list.getFindings()).anyMatch(finding -> finding.startsWith("line 5"));
+  void stopsAtAListThatOmitsEmptyCells() throws IOException {
+    assertThat(importText(SPLIT_CITY_LIST).getFindings())
+        .hasSize(2)
+        .allMatch(
+            finding -> finding.contains("rejected: the row has 4 cells, but the header has 5"))
+        .allMatch(finding -> finding.contains("--allow-short-rows"));
   }
 
   @Test
-  @ExpectedToFail("no row is unshifted, and the next column has the same values")
+  @ExpectedToFail("a clean list with a ward named Bienne has the same text")
+  void findsASplitCityIfShortRowsAreAllowed() throws IOException {
+    assertThat(importShortRows(SPLIT_CITY_LIST).getFindings())
+        .anyMatch(finding -> finding.startsWith("line 5"));
+  }
+
+  @Test
   void findsACellThatEveryRowLacks() throws IOException {
     assertThat(
             importText(
                     "id,name,address,city,Status,before~1,Ann,Bern,Active,Active,~2,Bob,Bern,Active,Away,~3,Eve,Bern,Active,Away,")
                 .getFindings())
-        .isNotEmpty();
+        .map(finding -> finding.substring(0, 15))
+        .containsExactly("line 3: warning", "line 4: warning");
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void findsAMissingCellAmongColumnsWithTheSameValues(boolean allowsShortRows) throws IOException {
+    String text =
+        "id,name,address,federal,Status,local~1,Ann,Way 1,Active,Active,Away~2,Bob,Way 2,Active,Active~3,Eve,Way 3,Active,Away~4,Ida,Way 4,Away,Away,Away";
+
+    assertThat((allowsShortRows ? importShortRows(text) : importText(text)).getFindings())
+        .anyMatch(finding -> finding.startsWith("line 4"));
   }
 
   @Test
-  @ExpectedToFail("a clean row with the status Away and an empty last cell has the same text")
-  void findsAMissingCellAmongColumnsWithTheSameValues() throws IOException {
-    assertThat(
-            importText(
-                    "id,name,address,federal,Status,local~1,Ann,Way 1,Active,Active,Away~2,Bob,Way 2,Active,Active~3,Eve,Way 3,Active,Away~4,Ida,Way 4,Away,Away,Away")
-                .getFindings())
-        .anyMatch(finding -> finding.startsWith("line 4"));
+  void warnsOfAShiftedStatusInARowThatASpreadsheetHasPadded() throws IOException {
+    String text = "id,name,address,Status,note~1,Ann,Way 1,Active,~2,Bob,Jr.,Way 2,Active";
+
+    assertThat(importText(text).getFindings())
+        .singleElement()
+        .asString()
+        .startsWith("line 3: warning: the column \"status\" excludes the row, but cell 5");
+    assertThat(importText(text.replace("Active,~", "Active,Active~")).getFindings()).isEmpty();
   }
 
   @Test
@@ -101,7 +121,10 @@ class RowStructureTest {
       id,name,address,phone~1,Ann,Way 1,~2,Bob, Jr.,Way 2,                             | has 5 cells, but the header has 4
       id,name,address,phone~1,Ann,Way 1,~2,Bob,Way 2, Sion,                            | has 5 cells, but the header has 4
       id,name,street,city,note~1,Ann,Way 1,Sion,new~2,Bob,Way 2, Rear,Bern,            | has 6 cells, but the header has 5
-      id,name,address,phone~1,Ann,Way 1,,~2,Bob, Jr.,Way 2,,                           | has 6 cells, but most rows have 5
+      id,name,address,phone,~1,Ann,Way 1,,~2,Bob, Jr.,Way 2,,                          | has 6 cells, but the header has 5
+      id,name,address~1,Ann,Way 1~2,Bob,Way 2,                                         | or end the header with a separator
+      id,name,address,~1,Ann,Way 1,~2,Bob, Jr.,Way 2                                   | has a value after the last named column
+      id;name;strasse;ort;kreis~1;Ann;Weg 1;Bern;Nord~2;Bob;Weg 2;Ost                  | has 4 cells, but the header has 5
       id;vorname;name;strasse;plz;ort;kreis~1;Ann;Lee;Weg 1;8001;Bern;Nord~2;Roy;Weg 2;8001;Bern;Nord | has 6 cells, but the header has 7
       id,name,address,Status,ward~1,Ann,Way 1,Active,N~2,Bob Way 2,Active,N            | has 4 cells, but the header has 5
       id,name,address,Status~1,Ann,Way 1,Active~ID,Name,Address,Status                 | repeats the header
@@ -139,7 +162,7 @@ class RowStructureTest {
   }
 
   @Test
-  void acceptsRowsThatOmitOrAddEmptyCells() throws IOException {
+  void acceptsRowsThatOmitEmptyCellsOnlyIfAllowed() throws IOException {
     List<List<String>> rows = createRows(1500);
     List<String> cleanEnvelopes = importRows(rows).envelopes();
     for (int rowIndex = 0; rowIndex < rows.size(); rowIndex++) {
@@ -147,12 +170,12 @@ class RowStructureTest {
       while (rowIndex % 3 == 0 && cells.getLast().isEmpty()) {
         cells.removeLast();
       }
-      if (rowIndex % 3 == 1) {
-        cells.add("");
-      }
     }
 
-    assertThat(importRows(rows).envelopes()).isEqualTo(cleanEnvelopes);
+    assertThat(importShortRows(formatRows(rows)).envelopes()).isEqualTo(cleanEnvelopes);
+    assertThat(importRows(rows).summary().rejectedCount())
+        .isEqualTo(rows.stream().filter(cells -> cells.size() < 9).count())
+        .isPositive();
   }
 
   @ParameterizedTest
@@ -161,13 +184,12 @@ class RowStructureTest {
         "id,name,\"Postal~address\"~1,Ann,Way 1~2,Bob,Way 2",
         "\"Title~of the list\"~\"Voter~ID\";\"Full~name\";address;\"Phone~(home; work)\"~1;Ann;Way 1;~2;Bob;Way 2;",
         "id,name,address,\"phone~1,Ann,Way 1,~2,Bob,Way 2,5\"",
-        "id,name,address~1,Ann,Way 1,~2,Bob,Way 2,",
+        "id,name,address,~1,Ann,Way 1,~2,Bob,Way 2,",
         "name,address,id~\"Ann~c/o Roy\",Way 1,1~Bob,Way 2,2",
         "name,note,id,address~Ann,\"registered~2019, by letter\",1,Way 1~Bob,,2,Way 2",
         "id,name,address,note~1,Ann,Way 1,\"Before:~2015, Old Road 4, Bern, BE\"~2,Bob,Way 2,",
         "id,name,address~1,Ann,\"c/o Roy~12, Rose Court, Flat 3~45, High St, Leeds\"~2,Bob,Way 2",
-        "id,name,address,,~1,Ann,Way 1~2,Bob,Way 2,,",
-        "id,name,address,phone~1,Ann,Way 1~2,Bob,Way 2,555 0100",
+        "id,name,address,,~1,Ann,Way 1,,~2,Bob,Way 2,,",
         "id,name,address~1,Ann,\"Flat 2~12, rue Haute, Lyon\"~2,Bob,Way 2"
       })
   void acceptsEveryRowOfAnOrdinaryList(String text) throws IOException {
@@ -178,108 +200,26 @@ class RowStructureTest {
   }
 
   @ParameterizedTest
-  @ValueSource(ints = {2, 200})
-  void acceptsASortedListThatOmitsAnEmptyBirthplace(int period) throws IOException {
-    StringBuilder text = new StringBuilder("id,name,street,city,birthplace");
-    for (int index = 0; index < 2000; index++) {
-      text.append(
-          "~%1$s,Ann,Way %1$s,%2$s%3$s"
-              .formatted(
-                  index, index < 1000 ? "Bern" : "Sion", index % period == 0 ? "" : ",Sion"));
-    }
-
-    assertThat(importText(text.toString()).ids()).hasSize(2000);
-  }
-
-  @ParameterizedTest
-  @ValueSource(strings = {"Ann,Way 1,Rear, ", "\"Lee, Ann\",Way 1,,"})
-  void acceptsASortedListWithSpacesAfterSeparators(String cells) throws IOException {
-    StringBuilder text = new StringBuilder("id,name,address,address 2,city,birthplace");
-    for (int index = 0; index < 2000; index++) {
-      text.append(
-          "~%s,%s%s%s"
-              .formatted(
-                  index,
-                  index % 7 == 0 ? cells.replace(",,", ",Rear,") : cells,
-                  index < 1000 ? "Bern" : "Sion",
-                  index % 2 == 0 ? "" : index < 1000 ? ",Sion" : ",Bern"));
-    }
-
-    assertThat(importText(text.toString()).ids()).hasSize(2000);
-  }
-
-  @Test
-  void findsAMissingCellInAListThatOmitsEmptyCells() throws IOException {
-    StringBuilder text = new StringBuilder("id,name,address,zip,city,Status,note");
-    for (int index = 0; index < 2000; index++) {
-      text.append(
-          "~%s,Ann,%s3011,Bern,Active%s"
-              .formatted(
-                  index,
-                  index == 1500 ? "" : "Way " + index + ",",
-                  index % 5 == 0 ? ",gate code" : ""));
-    }
-
-    assertThat(importText(text.toString()).getFindings())
-        .anyMatch(finding -> finding.startsWith("line 1502"));
-  }
-
-  @Test
-  void acceptsAppendedRowsWithAnotherSeparator() throws IOException {
-    assertThat(
-            importText(
-                    "id,name,address,email~1,A,Way 1,a1@x.org~2,B,Way 2,~3,C,Way 3,,~4,D,Way 4,,~5,E,Way 5,e5@x.org,")
-                .ids())
-        .hasSize(5);
-  }
-
-  @Test
-  void rejectsASplitCellInAListThatOmitsEmptyCells() throws IOException {
-    ImportedList list =
-        importText(
-            "id,name,address,Status,note~1,Ann,Way 1,Active,new~2,Bob, Jr.,Way 2,Active~3,Eve,Way 3,Active~4,Max,Way 4,Active");
-
-    assertThat(list.ids()).containsExactly("1", "3", "4");
-    assertThat(list.getFindings()).singleElement().asString().startsWith("line 3: rejected");
-  }
-
-  /** Each text is also a clean list, of a voter who lives in Ost or Rear. */
-  @ParameterizedTest
   @CsvSource(
       delimiter = '|',
       textBlock =
           """
-      id;name;strasse;ort;kreis~1;Ann;Weg 1;Bern;Nord~2;Bob;Weg 2;Ost              | has 4 cells, but the header has 5
-      id,name,street,city,phone~1,A,Way 1,Bern~2,B,Way 2, Rear,Bern~3,C,Way 3,Bern | "Rear" in the column "city"
+      2,Bob, Jr.,Way 2,Active | warning: the column "status" excludes the row, but cell 5
+      2,Bob,Way 2,Activenew   | warning: the column "status" excludes the row, but cell 4
+      2,Bob,Way 2Active,new   | warning: the column "status" excludes the row, but cell 3
+      2,Bob,Active,new        | warning: the column "status" excludes the row, but cell 3
+      2,Bob,Active            | rejected: the row has 3 cells
+      2,Bob,Way 2,Active,new, | rejected: the row has 6 cells
       """)
-  void warnsOfARowWithTwoReadingsAndKeepsItsVoter(String text, String expectedCause)
+  void findsAShiftedStatusIfShortRowsAreAllowed(String row, String expectedFinding)
       throws IOException {
-    ImportedList list = importText(text);
+    ImportedList list = importShortRows("id,name,address,Status,note~1,Ann,Way 1,Active~" + row);
 
-    assertThat(list.ids()).contains("1", "2");
+    assertThat(list.ids()).containsExactly("1");
     assertThat(list.getFindings())
         .singleElement()
         .asString()
-        .startsWith("line 3: warning")
-        .contains(expectedCause);
-  }
-
-  @ParameterizedTest
-  @ValueSource(ints = {2, 10, 15, 100})
-  void findsEverySplitAddressHoweverFrequent(int period) throws IOException {
-    StringBuilder text = new StringBuilder("id,name,address,city,Status,birthplace");
-    for (int index = 0; index < 1500; index++) {
-      text.append(
-          "~%1$s,Ann,Way %1$s%2$s,Bern,Active"
-              .formatted(index, index % period == 0 ? ", Rear" : ""));
-    }
-    ImportSummary filtered = importText(text.toString()).summary();
-    ImportSummary unfiltered =
-        importText(text.toString().replaceAll(",Status|,Active", "")).summary();
-
-    assertThat(filtered.excludedCount()).isZero();
-    assertThat(filtered.rejectedCount()).isEqualTo(1500 / period);
-    assertThat(unfiltered.warningCount() + unfiltered.rejectedCount()).isEqualTo(1500 / period);
+        .startsWith("line 3: " + expectedFinding);
   }
 
   @ParameterizedTest
@@ -289,7 +229,8 @@ class RowStructureTest {
     "address 2,Flat 2",
     "mailing address,Box 1 3001 Bern"
   })
-  void rejectsRowsThatOmitAUsedLastColumn(String name, String value) throws IOException {
+  void acceptsRowsThatOmitAUsedLastColumnOnlyIfAllowed(String name, String value)
+      throws IOException {
     String text =
         "id,name,address,%s~1,Ann,Way 1,~2,Bob,Way 2,%s~3,Eve,Way 3,~".formatted(name, value);
     ImportedList list = importText(text.replace(",~", "~"));
@@ -298,7 +239,9 @@ class RowStructureTest {
     assertThat(list.getFindings())
         .filteredOn(finding -> finding.contains("has 3 cells, but the header has 4"))
         .hasSize(2);
-    assertThat(importText(text).ids()).hasSize(3);
+    assertThat(importShortRows(text.replace(",~", "~")).envelopes())
+        .hasSize(3)
+        .isEqualTo(importText(text).envelopes());
   }
 
   @ParameterizedTest
@@ -325,16 +268,6 @@ class RowStructureTest {
     assertThat(importText(text.toString()).ids())
         .hasSize(1960)
         .noneMatch(id -> Integer.parseInt(id) % 50 == 0);
-  }
-
-  @Test
-  void acceptsRareShortRowsOfALongList() throws IOException {
-    StringBuilder text = new StringBuilder("id,name,street,city,birthplace");
-    for (int index = 0; index < 4000; index++) {
-      text.append("~%1$s,Ann,Way %1$s,Bern%2$s".formatted(index, index % 1500 == 0 ? "" : ",Bern"));
-    }
-
-    assertThat(importText(text.toString()).ids()).hasSize(4000);
   }
 
   @ParameterizedTest
@@ -373,20 +306,11 @@ class RowStructureTest {
         "id,name,address,language~1,\"Ann,Way 1~2,Bob,Way 2,~3,Eve\",Way 3"
       })
   void readsARowThatStrayQuotesEncloseInAUsedCell(String text) throws IOException {
-    ImportedList list = importText(text);
+    ImportedList list = importShortRows(text);
 
     assertThat(list.ids()).contains("2");
     assertThat(list.summary().rowCount()).isEqualTo(3);
     assertThat(list.getFindings()).anyMatch(finding -> finding.startsWith("line 2: rejected"));
-  }
-
-  @Test
-  void findsASplitAddressWhoseCityIsACommonBirthplace() throws IOException {
-    assertThat(
-            importText(
-                    "id,name,street,city,birthplace~1,A,Way 1,Thun,Bern~2,B,Way 2, Rear,Bern~3,C,Way 3,Sion~4,D,Way 4,Chur")
-                .getFindings())
-        .anyMatch(finding -> finding.startsWith("line 3: warning"));
   }
 
   @Test
@@ -429,10 +353,17 @@ class RowStructureTest {
   }
 
   private ImportedList importRows(List<List<String>> rows) throws IOException {
-    return importText(
-        HEADER
-            + "~"
-            + String.join("~", rows.stream().map(cells -> String.join(",", cells)).toList()));
+    return importText(formatRows(rows));
+  }
+
+  private static String formatRows(List<List<String>> rows) {
+    return HEADER
+        + "~"
+        + String.join("~", rows.stream().map(cells -> String.join(",", cells)).toList());
+  }
+
+  private ImportedList importShortRows(String text) throws IOException {
+    return ImportedList.importText(directory, text.replace('~', '\n'), /* allowsShortRows= */ true);
   }
 
   private ImportedList importText(String text) throws IOException {

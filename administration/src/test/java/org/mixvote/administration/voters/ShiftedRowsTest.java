@@ -25,23 +25,16 @@ class ShiftedRowsTest {
   @TempDir Path directory;
 
   @Test
-  void cleanListsGetNoRejectionAndFewWarnings() throws IOException {
-    long rowCount = 0;
-    long warningCount = 0;
+  void cleanListsGetNoRejection() throws IOException {
     for (int seed = 0; seed < SEED_COUNT; seed++) {
       GeneratedList list = new GeneratedList(seed);
-      if (!list.canLackUsedCells()) {
-        ImportSummary summary = checkList(list);
-        assertThat(readReportedLines(severity -> !severity.equals("warning")))
-            .as("seed %s: %s", seed, summary.firstFindings())
-            .hasSize(Math.toIntExact(summary.rejectedCount()))
-            .allMatch(
-                lineNumber -> list.hasSingleShortRow() && lineNumber == list.getRowCount() + 1);
-        rowCount += summary.rowCount();
-        warningCount += summary.warningCount();
+      ImportSummary summary = checkList(list);
+
+      assertThat(summary.rejectedCount()).as("seed %s: %s", seed, summary.firstFindings()).isZero();
+      if (!list.omitsEmptyCells()) {
+        assertThat(summary.firstFindings()).noneMatch(finding -> finding.contains("separator"));
       }
     }
-    assertThat(warningCount).isLessThan(rowCount / 100);
   }
 
   @Test
@@ -49,38 +42,38 @@ class ShiftedRowsTest {
     int damagedCount = 0;
     for (int seed = 0; seed < 2 * SEED_COUNT; seed++) {
       GeneratedList list = new GeneratedList(seed);
-      Set<Integer> lineNumbers =
-          list.damageRows(
-              DAMAGES.get(seed % DAMAGES.size()), DAMAGED_SHARES.get(seed % DAMAGED_SHARES.size()));
+      Set<Integer> lineNumbers = damageRows(list, seed);
       lineNumbers.removeIf(list::isSelected);
       damagedCount += lineNumbers.size();
       if (!lineNumbers.isEmpty()) {
-        lineNumbers.removeAll(findReportedLines(list));
+        checkList(list);
+        lineNumbers.removeAll(readReportedLines(_ -> true));
         assertThat(lineNumbers).as("seed %s", seed).isEmpty();
       }
     }
     assertThat(damagedCount).isGreaterThan(1000);
   }
 
-  /** The other shifted rows can be clean rows too. */
   @Test
-  void mostShiftedEnvelopesGetAFinding() throws IOException {
+  void everyShiftedRowIsRejectedByDefault() throws IOException {
     int damagedCount = 0;
-    int missedCount = 0;
     for (int seed = 0; seed < SEED_COUNT; seed++) {
       GeneratedList list = new GeneratedList(seed);
-      Set<Integer> lineNumbers =
-          list.damageRows(seed % 2 == 0 ? Damage.SPLIT_WITH_SPACE : Damage.MISSING_CELL, 0.1);
-      damagedCount += lineNumbers.size();
-      lineNumbers.removeAll(findReportedLines(list));
-      missedCount += lineNumbers.size();
+      if (!list.omitsEmptyCells()) {
+        Set<Integer> lineNumbers = damageRows(list, seed);
+        damagedCount += lineNumbers.size();
+        checkList(list);
+        assertThat(readReportedLines("rejected"::equals))
+            .as("seed %s", seed)
+            .containsAll(lineNumbers);
+      }
     }
-    assertThat(missedCount).isLessThan(damagedCount / 50);
+    assertThat(damagedCount).isGreaterThan(1000);
   }
 
-  private Set<Integer> findReportedLines(GeneratedList list) throws IOException {
-    checkList(list);
-    return readReportedLines(_ -> true);
+  private static Set<Integer> damageRows(GeneratedList list, int seed) {
+    return list.damageRows(
+        DAMAGES.get(seed % DAMAGES.size()), DAMAGED_SHARES.get(seed % DAMAGED_SHARES.size()));
   }
 
   private Set<Integer> readReportedLines(Predicate<String> severityFilter) throws IOException {
@@ -102,6 +95,7 @@ class ShiftedRowsTest {
                 list.listIgnoredColumns(),
                 UTF_8,
                 true,
+                list.omitsEmptyCells(),
                 Optional.empty()))
         .checkRows(directory.resolve("report"));
   }

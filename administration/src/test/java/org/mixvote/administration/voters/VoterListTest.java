@@ -146,7 +146,7 @@ class VoterListTest {
       5,A,MÃ¼ller,Way 1,1,C,de        | wrong encoding
       5,A,Dvo?ák,Way 1,1,C,de         | wrong encoding
       5,A,B,,,,de                     | address is empty
-      5,A,B,Way,1,8000,Bern,          | language "Bern" is not a language
+      5,A,B,Way,1,8000,Bern,          | has 8 cells, but the header has 7
       5,A,B,Way,1,8000,Bern,de        | has 8 cells, but the header has 7
       5,A,B                           | has 3 cells, but the header has 7
       ID,a,b,street,code,city,language | repeats the header
@@ -277,7 +277,7 @@ class VoterListTest {
     ImportSummary summary =
         new VoterList(
                 Files.write(directory.resolve("list"), content),
-                new ListOptions(columns, Map.of(), List.of(), UTF_8, true, Optional.empty()))
+                new ListOptions(columns, Map.of(), List.of(), UTF_8, true, false, Optional.empty()))
             .importRows(KEY, reportFile, storeFile);
     VoterStore store = new VoterStore(storeFile, summary.acceptedCount());
     List<Voter> voters = new ArrayList<>();

@@ -1,8 +1,6 @@
 package org.mixvote.cli.setup;
 
 import java.io.IOException;
-import java.nio.charset.Charset;
-import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
@@ -21,6 +19,7 @@ import org.mixvote.administration.voters.VoterList;
 import org.mixvote.cli.OutputFiles;
 import org.mixvote.cli.UsageException;
 import org.mixvote.common.MalformedDataException;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
@@ -56,16 +55,7 @@ final class VoterListOptions {
       description = "A column that gives no field and does not decide who may vote.")
   @Nullable List<String> ignoredColumns;
 
-  @Option(
-      names = "--no-header",
-      description = "The list has no header: each HEADER is a column number, from 1.")
-  boolean hasNoHeader;
-
-  @Option(
-      names = "--encoding",
-      paramLabel = "NAME",
-      description = "The list's encoding, such as windows-1252.")
-  Charset encoding = StandardCharsets.UTF_8;
+  @Mixin CsvOptions csv;
 
   @Option(
       names = "--country",
@@ -89,8 +79,9 @@ final class VoterListOptions {
             headersByField,
             groupPairs("--where", filters, header -> header),
             Objects.requireNonNullElse(ignoredColumns, List.of()),
-            encoding,
-            !hasNoHeader,
+            csv.encoding,
+            !csv.hasNoHeader,
+            csv.allowsShortRows,
             Optional.ofNullable(country).map(VoterListOptions::parseCountry)));
   }
 
