@@ -112,7 +112,7 @@ class CheckerAgreementTest extends PipelineFixture {
   private ShuffleMessage mutateShuffle(ShuffleMessage valid, SplittableRandom random) {
     StoredBlob output = valid.output();
     StoredBlob reply = valid.reply();
-    ShuffleProof proof = valid.proof();
+    ShuffleProof proof = valid.getTereliusWikstromProof();
     switch (random.nextInt(20)) {
       case 0 -> output = trustees.createShuffle(PipelineFixture::swapPoints).output();
       case 1 -> output = fillBlob(output, (byte) 0xff);
