@@ -1,6 +1,10 @@
 package org.mixvote.math;
 
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
 import java.util.function.IntConsumer;
+import java.util.function.IntFunction;
 import java.util.function.Supplier;
 import org.mixvote.math.field.KernelState;
 import org.mixvote.math.field.Rows;
@@ -48,6 +52,13 @@ public final class Parallelism {
     WorkerPool.forEachIndex(count, action);
   }
 
+  /** Returns the results of {@code function} for {@code 0..count-1} in a new, modifiable list. */
+  public static <T> List<T> mapIndexes(int count, IntFunction<T> function) {
+    List<T> results = new ArrayList<>(Collections.nCopies(count, null));
+    forEachIndex(count, index -> results.set(index, function.apply(index)));
+    return results;
+  }
+
   /**
    * Runs {@code action} on the workers while this thread runs {@code blockingAction}, which may
    * wait for input. If both throw, the exception of {@code action} is thrown.
@@ -68,6 +79,15 @@ public final class Parallelism {
    */
   public static <T> T callInterruptibly(Supplier<T> action) {
     return WorkerPool.callInterruptibly(action);
+  }
+
+  /** Like {@link #callInterruptibly}, without a result. */
+  public static void runInterruptibly(Runnable action) {
+    callInterruptibly(
+        () -> {
+          action.run();
+          return action;
+        });
   }
 
   /**

@@ -44,6 +44,47 @@ public final class ScalarArray extends PackedArray<ScalarArray> {
     return of(Collections.nCopies(size, value));
   }
 
+  /** Returns {@code values[from..to)}, which must not be negative, as scalars. */
+  public static ScalarArray ofIntegers(int[] values, int from, int to) {
+    ScalarArray array = allocate(to - from);
+    for (int index = from; index < to; index++) {
+      array.words[array.getOffset(index - from)] =
+          Objects.checkIndex(values[index], Integer.MAX_VALUE);
+    }
+    return array;
+  }
+
+  /** Returns {@code base^0} to {@code base^(count - 1)}, for a positive {@code count}. */
+  public static ScalarArray ofPowers(Scalar base, int count) {
+    ScalarArray powers = allocate(count);
+    powers.set(0, Scalar.ONE);
+    for (int size = 1; size < count; size *= 2) {
+      int addedCount = Math.min(size, count - size);
+      powers
+          .slice(size, size + addedCount)
+          .addScaledInPlace(powers.get(size - 1).multiply(base), powers.slice(0, addedCount));
+    }
+    return powers;
+  }
+
+  /** Returns the sum of {@code coefficients[k] * arrays[k]}. Shorter arrays end with zeros. */
+  public static ScalarArray combine(List<Scalar> coefficients, List<ScalarArray> arrays) {
+    if (arrays.size() != coefficients.size()) {
+      throw new IllegalArgumentException(
+          "arrays has size %s, expected %s".formatted(arrays.size(), coefficients.size()));
+    }
+    ScalarArray result = allocate(arrays.stream().mapToInt(ScalarArray::size).max().orElse(0));
+    result.forEachRange(
+        (from, to) -> {
+          for (int index = 0; index < arrays.size(); index++) {
+            ScalarArray array = arrays.get(index);
+            new ScalarArithmetic(from, Math.min(to, array.size()))
+                .addScaled(result, coefficients.get(index), array, result);
+          }
+        });
+    return result;
+  }
+
   public static ScalarArray concatenate(List<ScalarArray> parts) {
     ScalarArray result = allocate(sumSizes(parts));
     result.copyFromParts(parts);
@@ -115,6 +156,16 @@ public final class ScalarArray extends PackedArray<ScalarArray> {
   public ScalarArray addScaled(Scalar factor, ScalarArray other) {
     requireSize("other", other.size());
     return computeArray((range, result) -> range.addScaled(this, factor, other, result));
+  }
+
+  /** Adds {@code factor * other}, which must not overlap this array. */
+  public void addScaledInPlace(Scalar factor, ScalarArray other) {
+    requireSize("other", other.size());
+    forEachRange((from, to) -> new ScalarArithmetic(from, to).addScaled(this, factor, other, this));
+  }
+
+  public List<Scalar> toList() {
+    return IntStream.range(0, size()).mapToObj(this::get).toList();
   }
 
   public Scalar sum() {

@@ -10,10 +10,24 @@ import org.mixvote.math.Scalar;
  */
 public record Ciphertext(Point first, Point second) {
   public static final int BYTE_COUNT = 2 * Point.BYTE_COUNT;
+  public static final Ciphertext IDENTITY = new Ciphertext(Point.IDENTITY, Point.IDENTITY);
 
   public static Ciphertext encrypt(Point message, Point publicKey, Scalar randomness) {
     return new Ciphertext(
         Point.multiplyGenerator(randomness), message.add(publicKey.multiply(randomness)));
+  }
+
+  public Ciphertext add(Ciphertext other) {
+    return new Ciphertext(first.add(other.first), second.add(other.second));
+  }
+
+  public Ciphertext subtract(Ciphertext other) {
+    return new Ciphertext(first.subtract(other.first), second.subtract(other.second));
+  }
+
+  /** Multiplies both points by a public scalar. */
+  public Ciphertext multiplyVariableTime(Scalar factor) {
+    return new Ciphertext(first.multiplyVariableTime(factor), second.multiplyVariableTime(factor));
   }
 
   public void encode(ByteWriter writer) {

@@ -1,16 +1,18 @@
 package org.mixvote.crypto.elgamal;
 
+import java.util.List;
 import org.mixvote.crypto.records.IndexRange;
 import org.mixvote.crypto.records.RecordCodec;
 import org.mixvote.crypto.records.RecordLayout;
 import org.mixvote.crypto.records.RecordSource;
 import org.mixvote.math.FixedBaseTable;
+import org.mixvote.math.MultiScalarMultiplication;
 import org.mixvote.math.Point;
 import org.mixvote.math.PointArray;
 import org.mixvote.math.ScalarArray;
 
 /** ElGamal ciphertexts in two packed arrays, which their holders share and must not modify. */
-public record CiphertextList(PointArray first, PointArray second) {
+public record CiphertextList(PointArray first, PointArray second) implements ListHandle {
   public CiphertextList {
     if (first.size() != second.size()) {
       throw new IllegalArgumentException(
@@ -36,6 +38,7 @@ public record CiphertextList(PointArray first, PointArray second) {
     return splitPoints(RecordCodec.decodePoints(source));
   }
 
+  @Override
   public int size() {
     return first.size();
   }
@@ -45,20 +48,15 @@ public record CiphertextList(PointArray first, PointArray second) {
     return new CiphertextList(range.slice(first), range.slice(second));
   }
 
-  /** Returns a view that encodes {@link RecordLayout#CIPHERTEXT_LIST} records on demand. */
-  public RecordSource toRecords() {
-    return RecordSource.of(
-        Point.BYTE_COUNT, RecordLayout.CIPHERTEXT_LIST.getRecordCount(size()), this::encodeRange);
+  @Override
+  public PointArray readPoints(Component component, IndexRange range) {
+    return range.slice(component == Component.FIRST ? first : second);
   }
 
-  private byte[] encodeRange(IndexRange range) {
-    byte[] records = new byte[range.size() * Point.BYTE_COUNT];
-    PointArray head = first.slice(Math.min(range.from(), size()), Math.min(range.to(), size()));
-    PointArray tail =
-        second.slice(Math.max(range.from() - size(), 0), Math.max(range.to() - size(), 0));
-    head.encode(records, 0, Point.BYTE_COUNT);
-    tail.encode(records, head.size() * Point.BYTE_COUNT, Point.BYTE_COUNT);
-    return records;
+  /** Returns the sum of {@code scalars[i]} times ciphertext i, in time that depends on them. */
+  public Ciphertext sumProducts(ScalarArray scalars) {
+    List<Point> sums = MultiScalarMultiplication.computeAll(List.of(first, second), scalars);
+    return new Ciphertext(sums.get(0), sums.get(1));
   }
 
   private static CiphertextList splitPoints(PointArray points) {

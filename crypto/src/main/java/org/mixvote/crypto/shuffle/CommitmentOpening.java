@@ -1,5 +1,6 @@
 package org.mixvote.crypto.shuffle;
 
+import org.mixvote.crypto.secret.BulkSecrets;
 import org.mixvote.crypto.secret.SecretSeed;
 import org.mixvote.math.FixedBaseTable;
 import org.mixvote.math.PointArray;

@@ -4,6 +4,7 @@ import java.util.List;
 import org.mixvote.common.Hash;
 import org.mixvote.crypto.records.RecordCodec;
 import org.mixvote.crypto.schnorr.SchnorrProof;
+import org.mixvote.crypto.secret.BulkSecrets;
 import org.mixvote.crypto.secret.SecretSeed;
 import org.mixvote.crypto.verificatum.OracleInput;
 import org.mixvote.math.FixedBaseTable;

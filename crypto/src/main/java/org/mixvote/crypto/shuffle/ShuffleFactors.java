@@ -6,6 +6,7 @@ import org.mixvote.common.Hash;
 import org.mixvote.crypto.elgamal.Ciphertext;
 import org.mixvote.crypto.elgamal.CiphertextList;
 import org.mixvote.crypto.records.RecordCodec;
+import org.mixvote.crypto.secret.BulkSecrets;
 import org.mixvote.crypto.secret.SecretSeed;
 import org.mixvote.crypto.verificatum.OracleInput;
 import org.mixvote.math.MultiScalarMultiplication;

@@ -17,6 +17,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.mixvote.common.Hash;
 import org.mixvote.crypto.elgamal.CiphertextList;
+import org.mixvote.crypto.secret.BulkSecrets;
 import org.mixvote.math.Point;
 import org.mixvote.math.PointArray;
 import org.mixvote.math.ScalarArray;

@@ -12,6 +12,7 @@ import org.mixvote.crypto.elgamal.CiphertextList;
 import org.mixvote.crypto.records.PointCache;
 import org.mixvote.crypto.records.RecordCodec;
 import org.mixvote.crypto.records.RecordSource;
+import org.mixvote.crypto.secret.BulkSecrets;
 import org.mixvote.crypto.secret.SecretSeed;
 import org.mixvote.crypto.verificatum.ProtocolParameters;
 import org.mixvote.math.FixedBaseTable;

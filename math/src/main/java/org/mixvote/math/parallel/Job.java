@@ -69,9 +69,7 @@ final class Job {
       return false;
     }
     try {
-      if (owner != null && owner.isInterrupted()) {
-        throw new CancellationException("thread " + owner.getName() + " was interrupted");
-      }
+      requireNotCancelled();
       if (index < failedIndex) {
         action.accept(index);
       }
@@ -79,6 +77,12 @@ final class Job {
       recordFailure(index, thrown);
     }
     return finishedCount.incrementAndGet() == taskCount;
+  }
+
+  void requireNotCancelled() {
+    if (owner != null && owner.isInterrupted()) {
+      throw new CancellationException("thread " + owner.getName() + " was interrupted");
+    }
   }
 
   /** Throws what a sequential run would have thrown. */

@@ -92,7 +92,11 @@ public final class WorkerPool {
 
   public static void forEachIndex(int count, IntConsumer action) {
     if (count <= 1 || threadCount == 1) {
+      Job currentJob = CURRENT_JOB.get();
       for (int index = 0; index < count; index++) {
+        if (currentJob != null) {
+          currentJob.requireNotCancelled();
+        }
         action.accept(index);
       }
       return;

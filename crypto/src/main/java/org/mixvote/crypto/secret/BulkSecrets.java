@@ -1,10 +1,9 @@
-package org.mixvote.crypto.shuffle;
+package org.mixvote.crypto.secret;
 
 import java.nio.ByteBuffer;
 import java.nio.IntBuffer;
 import java.util.function.Consumer;
 import org.mixvote.crypto.records.IndexRange;
-import org.mixvote.crypto.secret.SecretSeed;
 import org.mixvote.math.Parallelism;
 import org.mixvote.math.ScalarArray;
 
@@ -12,7 +11,7 @@ import org.mixvote.math.ScalarArray;
  * Expands a seed into lists of secrets. The results depend on nothing else, the thread count and
  * the JDK's own generators included: a restarted trustee must reproduce them exactly.
  */
-final class BulkSecrets {
+public final class BulkSecrets {
   /** Three AES blocks, which leave a bias of 2^-128 after reduction mod q. */
   private static final int SCALAR_DRAW_SIZE = 48;
 
@@ -21,7 +20,7 @@ final class BulkSecrets {
 
   private BulkSecrets() {}
 
-  static ScalarArray deriveScalars(SecretSeed parent, String purpose, int count) {
+  public static ScalarArray deriveScalars(SecretSeed parent, String purpose, int count) {
     SecretSeed seed = parent.deriveSeed(purpose);
     ScalarArray scalars = ScalarArray.allocate(count);
     Parallelism.forEachRange(
@@ -41,7 +40,7 @@ final class BulkSecrets {
   }
 
   /** Returns a uniform permutation of {@code 0..size-1}: Fisher-Yates with rejection sampling. */
-  static int[] derivePermutation(SecretSeed parent, String purpose, int size) {
+  public static int[] derivePermutation(SecretSeed parent, String purpose, int size) {
     Consumer<byte[]> keystream = parent.deriveSeed(purpose).openKeystream(0);
     int[] permutation = new int[size];
     byte[] buffer = new byte[DRAWS_PER_BUFFER * Integer.BYTES];

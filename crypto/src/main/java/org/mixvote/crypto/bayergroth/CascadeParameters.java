@@ -1,0 +1,91 @@
+package org.mixvote.crypto.bayergroth;
+
+import java.util.List;
+import java.util.function.Function;
+import org.mixvote.common.ByteWriter;
+import org.mixvote.common.Hash;
+import org.mixvote.crypto.elgamal.Ciphertext;
+import org.mixvote.crypto.elgamal.CiphertextList;
+import org.mixvote.crypto.records.IndexRange;
+import org.mixvote.math.Point;
+import org.mixvote.math.Scalar;
+import org.mixvote.math.ScalarArray;
+
+/**
+ * What all steps of one cascade share. {@code segmentSize} bounds the ciphertexts that are decoded
+ * and multiplied at once; no result depends on it.
+ */
+public record CascadeParameters(
+    CommitmentKey commitmentKey, Point electionKey, ProofDimensions dimensions, int segmentSize) {
+  private static final int DEFAULT_SEGMENT_SIZE = 1 << 20;
+  private static final int FORMAT_VERSION = 2;
+
+  public CascadeParameters {
+    if (electionKey.isIdentity()) {
+      throw new IllegalArgumentException("electionKey is the identity");
+    }
+    if (segmentSize < 1) {
+      throw new IllegalArgumentException("segmentSize " + segmentSize + " must be positive");
+    }
+  }
+
+  /** Creates the parameters without any derivation, so they need not be cached. */
+  public static CascadeParameters create(
+      CommitmentKey commitmentKey, Point electionKey, int ballotCount, int roundLimit) {
+    return new CascadeParameters(
+        commitmentKey,
+        electionKey,
+        ProofDimensions.derive(ballotCount, roundLimit),
+        DEFAULT_SEGMENT_SIZE);
+  }
+
+  /** Returns {@code context} of section 4: with the mixer's seed, it determines the output. */
+  Hash computeContext(Hash author, Hash inputId) {
+    return ByteWriter.withLabel("mixvote/v1/bg-context")
+        .writeUint16(FORMAT_VERSION)
+        .writeHash(commitmentKey.getElectionId())
+        .writeHash(author)
+        .writeBytes(electionKey.toBytes())
+        .writeUint32(dimensions.getBallotCount())
+        .writeUint32(dimensions.getRowCount())
+        .writeUint32(dimensions.getColumnCount())
+        .writeUint32(dimensions.getRoundCount())
+        .writeHash(inputId)
+        .toHash();
+  }
+
+  /** Returns {@code Enc(beta; tau)}. */
+  Ciphertext encrypt(Scalar beta, Scalar tau) {
+    return Ciphertext.encrypt(Point.multiplyGenerator(beta), electionKey, tau);
+  }
+
+  /** Splits the whole list into segments. */
+  List<IndexRange> splitList() {
+    return splitRange(0, dimensions.getBallotCount());
+  }
+
+  /** Splits the indexes of {@code [from, to)} that are not padding into segments of equal size. */
+  List<IndexRange> splitRange(int from, int to) {
+    int size = Math.min(to, dimensions.getBallotCount()) - from;
+    if (size <= 0) {
+      return List.of();
+    }
+    return IndexRange.split(size, Math.ceilDiv(size, Math.ceilDiv(size, segmentSize))).stream()
+        .map(range -> new IndexRange(from + range.from(), from + range.to()))
+        .toList();
+  }
+
+  /**
+   * Returns the sum of {@code scalars[j]} times ciphertext {@code from + j} of the padded list that
+   * {@code reader} reads.
+   */
+  Ciphertext sumProducts(
+      Function<IndexRange, CiphertextList> reader, int from, ScalarArray scalars) {
+    Ciphertext sum = Ciphertext.IDENTITY;
+    for (IndexRange segment : splitRange(from, from + scalars.size())) {
+      ScalarArray segmentScalars = scalars.slice(segment.from() - from, segment.to() - from);
+      sum = sum.add(reader.apply(segment).sumProducts(segmentScalars));
+    }
+    return sum;
+  }
+}

@@ -1,0 +1,127 @@
+package org.mixvote.crypto.bayergroth;
+
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.BiConsumer;
+import org.mixvote.common.Hash;
+import org.mixvote.common.MalformedDataException;
+import org.mixvote.crypto.elgamal.CiphertextList;
+import org.mixvote.crypto.elgamal.ListHandle;
+import org.mixvote.crypto.elgamal.ListHandle.Component;
+import org.mixvote.crypto.records.IndexRange;
+import org.mixvote.crypto.records.RecordSource;
+import org.mixvote.crypto.secret.SecretSeed;
+import org.mixvote.math.Parallelism;
+import org.mixvote.math.PointArray;
+
+/**
+ * One mixer's re-encryption and permutation of one list. The output is a function of the mixer's
+ * seed and the statement's context, and of no salt. It takes 170 bytes of memory for each ballot.
+ *
+ * <p>The long methods throw {@link java.util.concurrent.CancellationException} once the calling
+ * thread is interrupted.
+ */
+public final class Shuffler {
+  private static final int MINIMUM_RANGE_SIZE = 1 << 14;
+
+  private final CascadeParameters parameters;
+  private final Hash author;
+  private final Hash inputId;
+  private final Witness witness;
+
+  /** Holds the encrypted identities, to which the input is added in place. */
+  private final PermutedList output;
+
+  private final AtomicBoolean isStarted = new AtomicBoolean();
+  private volatile boolean isComplete;
+
+  private Shuffler(CascadeParameters parameters, SecretSeed seed, Hash author, Hash inputId) {
+    this.parameters = parameters;
+    this.author = author;
+    this.inputId = inputId;
+    witness =
+        Witness.derive(parameters.dimensions(), seed, parameters.computeContext(author, inputId));
+    int[] permutation = witness.permutation();
+    int[] outputIndexes = new int[parameters.dimensions().getBallotCount()];
+    Parallelism.forEachRange(
+        outputIndexes.length,
+        MINIMUM_RANGE_SIZE,
+        (from, to) -> {
+          for (int index = from; index < to; index++) {
+            outputIndexes[permutation[index]] = index;
+          }
+        });
+    CiphertextList identities =
+        CiphertextList.encryptIdentities(
+            parameters.electionKey(), witness.factors().gather(outputIndexes));
+    output = new PermutedList(identities, permutation, outputIndexes);
+  }
+
+  /** Derives the permutation and the factors, and encrypts the latter. It needs no input byte. */
+  public static Shuffler prepare(
+      CascadeParameters parameters, SecretSeed seed, Hash author, Hash inputId) {
+    return Parallelism.callInterruptibly(() -> new Shuffler(parameters, seed, author, inputId));
+  }
+
+  /**
+   * Derives and commits to the masks of one proof, before, during or after the shuffle.
+   *
+   * <p>{@code salt} must be fresh, as from {@link Hash#generateNonce}. With a logged salt, the
+   * caller must release nothing unless the output and the proof have the logged ids.
+   */
+  public StepProver prepareProver(Hash salt) {
+    return Parallelism.callInterruptibly(
+        () -> new StepProver(this, new Masks(parameters, witness, salt)));
+  }
+
+  /**
+   * Reads {@code input} once, in the order of its records, and returns the output. Once that has
+   * succeeded, further calls return the same output; after a failure, this object is unusable.
+   *
+   * <p>{@code input} must be checked against the blob id that {@link #prepare} was given: the
+   * outputs for two lists under one id reveal the permutation.
+   *
+   * @throws MalformedDataException if {@code input} is malformed or has another size
+   */
+  public ListHandle shuffle(ListHandle input) {
+    return shuffle(input, (_, _) -> {});
+  }
+
+  /** Calls {@code listener} for each segment of the input that has been re-encrypted. */
+  ListHandle shuffle(ListHandle input, BiConsumer<Component, IndexRange> listener) {
+    if (isComplete) {
+      return output;
+    }
+    if (isStarted.getAndSet(true)) {
+      throw new IllegalStateException("an earlier shuffle has failed or is still running");
+    }
+    if (input.size() != output.size()) {
+      throw new MalformedDataException(
+          "the input has %s ciphertexts, expected %s".formatted(input.size(), output.size()));
+    }
+    return Parallelism.callInterruptibly(
+        () -> {
+          for (Component component : Component.values()) {
+            for (IndexRange segment : parameters.splitList()) {
+              PointArray points = input.readPoints(component, segment);
+              output.points().readPoints(component, segment).addInPlace(points);
+              listener.accept(component, segment);
+            }
+          }
+          isComplete = true;
+          return output;
+        });
+  }
+
+  BlockSums createBlockSums(Masks masks) {
+    return new BlockSums(parameters, masks.c, output);
+  }
+
+  RecordSource prove(Hash outputId, Masks masks, BlockSums blockSums) {
+    if (!isComplete) {
+      throw new IllegalStateException("the input has not been shuffled");
+    }
+    StepStatement statement = new StepStatement(parameters, author, inputId, outputId);
+    return ArgumentProver.prove(
+        statement, witness, witness::computeExponents, masks, output, blockSums);
+  }
+}

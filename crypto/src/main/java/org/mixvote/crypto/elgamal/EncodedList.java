@@ -1,0 +1,37 @@
+package org.mixvote.crypto.elgamal;
+
+import java.util.Objects;
+import org.mixvote.common.MalformedDataException;
+import org.mixvote.crypto.records.IndexRange;
+import org.mixvote.crypto.records.RecordCodec;
+import org.mixvote.crypto.records.RecordLayout;
+import org.mixvote.crypto.records.RecordSource;
+import org.mixvote.math.PointArray;
+
+/** A list that holds no decoded point. */
+record EncodedList(RecordSource records) implements ListHandle {
+  @Override
+  public int size() {
+    return records.getRecordCount() / 2;
+  }
+
+  @Override
+  public PointArray readPoints(Component component, IndexRange range) {
+    RecordLayout.CIPHERTEXT_LIST.requireLayout(records, size());
+    Objects.checkFromToIndex(range.from(), range.to(), size());
+    int firstRecord = range.from() + (component == Component.FIRST ? 0 : size());
+    PointArray points = PointArray.allocate(range.size());
+    try {
+      RecordCodec.decodePoints(records, firstRecord, points);
+    } catch (MalformedDataException exception) {
+      throw new MalformedDataException(
+          "in the segment from record " + firstRecord + ": " + exception.getMessage(), exception);
+    }
+    return points;
+  }
+
+  @Override
+  public RecordSource toRecords() {
+    return records;
+  }
+}
