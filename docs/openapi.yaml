@@ -383,7 +383,7 @@ components:
             type: object
             required: [error, message, statement]
             properties:
-              error: {type: string, enum: [invalid_signature, invalid_proof, not_on_roll, revoked_credential, stale_replaced_hash, already_voted, reused_ephemeral_key, polls_closed]}
+              error: {type: string, enum: [invalid_signature, invalid_proof, not_on_roll, revoked_credential, revoked_index, stale_replaced_hash, already_voted, reused_ephemeral_key, polls_closed]}
               message: {type: string}
               statement: {$ref: "#/components/schemas/Base64"}
     RefusedEntry:
@@ -394,7 +394,7 @@ components:
             type: object
             required: [error, message]
             properties:
-              error: {type: string, enum: [invalid_signature, invalid_proof, invalid_content, duplicate, obsolete, limit_reached, not_on_roll, revoked_credential, polls_closed]}
+              error: {type: string, enum: [invalid_signature, invalid_proof, invalid_content, duplicate, obsolete, limit_reached, not_on_roll, revoked_credential, revoked_index, polls_closed]}
               message: {type: string}
     RateLimited:
       description: Too many revotes of one credential

@@ -106,7 +106,7 @@ public final class BoardVerifier {
         recordCheck(
             "result",
             () -> verifier.verifyResult(verifier.getSnapshot()),
-            BoardVerifier::describeResult);
+            report -> describeResult(report, verifier.getSnapshot()));
     ElectionSnapshot outcome = verifier.getFacts().getOutcomeSnapshot();
     Hash outcomeLogRoot = retrier.retryRead(() -> log.computeRoot(outcome.logSize()));
     // After the outcome, only an accusation can add a finding.
@@ -115,7 +115,9 @@ public final class BoardVerifier {
     TranscriptReport outcomeTranscript =
         hasLateAccusation
             ? recordCheck(
-                "result", () -> verifier.verifyResult(outcome), BoardVerifier::describeResult)
+                "result",
+                () -> verifier.verifyResult(outcome),
+                report -> describeResult(report, outcome))
             : transcript;
     recordCheck(
         "blobs",
@@ -242,14 +244,17 @@ public final class BoardVerifier {
             Collections.frequency(statuses, ReviewStatus.REJECTED));
   }
 
-  private static String describeResult(TranscriptReport report) {
+  private static String describeResult(TranscriptReport report, ElectionSnapshot snapshot) {
     return report
         .tally()
         .map(
             tally ->
                 "the certified totals are the proven decryption of %s ballots after a chain of %s shuffles"
                     .formatted(tally.countedBallotCount(), report.acceptedShuffles().size()))
-        .orElse("there were too few ballots, and none was decrypted");
+        .orElse(
+            snapshot.isCancelled()
+                ? "the election was cancelled, and no ballot was decrypted"
+                : "there were too few ballots, and none was decrypted");
   }
 
   private <T> T recordCheck(

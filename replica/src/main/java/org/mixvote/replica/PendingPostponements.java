@@ -166,8 +166,7 @@ public final class PendingPostponements implements AutoCloseable {
     try {
       snapshot
           .schedule()
-          .withReschedule(
-              entry.reschedule(), snapshot.clock().timeMs(), snapshot.manifest().isRehearsal());
+          .withReschedule(entry.reschedule(), snapshot.clock().timeMs(), snapshot.manifest());
       return Optional.of(entry);
     } catch (RejectedEntryException exception) {
       return exception.getRejection().isPermanent() ? Optional.empty() : Optional.of(entry);

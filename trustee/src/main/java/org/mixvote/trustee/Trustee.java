@@ -210,10 +210,10 @@ public final class Trustee implements AutoCloseable {
             shuffleCache,
             options.mayPostReady(),
             options.isLeaseSuspended()));
-    runner.startDuty("blob-recovery", new BlobRecoveryDuty(context, board));
+    runner.startPermanentDuty("blob-recovery", new BlobRecoveryDuty(context, board));
     runner.startDuty("decryption", new DecryptionDuty(context, board));
     runner.startDuty("aggregate-shares", new AggregateShareDuty(context));
-    runner.startDuty(
+    runner.startPermanentDuty(
         "checkpoint-persistence",
         _ -> {
           guard.persistCheckpoint();

@@ -17,6 +17,7 @@ import org.mixvote.common.DurableFiles;
 import org.mixvote.common.VerificationException;
 import org.mixvote.election.json.Json;
 import org.mixvote.election.result.NamedTally;
+import org.mixvote.election.result.Outcome;
 
 /** An outcome that the log fixed and that an audit recomputed. No other can be exported. */
 public final class CertifiedResult {
@@ -49,7 +50,7 @@ public final class CertifiedResult {
     ResultDocument document = ResultDocument.from(election);
     Map<String, byte[]> contents = new LinkedHashMap<>();
     contents.put("result.json", Json.encodePretty(document));
-    if (document.outcome() == ResultDocument.Outcome.CERTIFIED) {
+    if (document.outcome() == Outcome.CERTIFIED) {
       contents.put("result.csv", document.formatCsv(csv).getBytes(UTF_8));
     }
     for (Language language : Language.listOffered(document.title())) {
@@ -66,7 +67,11 @@ public final class CertifiedResult {
     return List.copyOf(contents.keySet());
   }
 
-  /** Returns no tallies if there were too few ballots. */
+  public boolean isCancelled() {
+    return election.outcomeSnapshot().isCancelled();
+  }
+
+  /** Returns no tallies unless the outcome is {@code certified}. */
   public Map<String, NamedTally> getNamedTallies() {
     return election
         .outcomeTranscript()

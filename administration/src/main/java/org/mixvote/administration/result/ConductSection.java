@@ -19,6 +19,7 @@ record ConductSection(
     return "<h2>%s</h2>\n".formatted(formatMessage("title"))
         + formatSchedule(facts.schedule())
         + formatAvailability(facts.availability())
+        + formatRevocations()
         + formatReissues(facts.reissues())
         + formatParagraph("repeatedKeys", facts.roll().repeatedKeyCount());
   }
@@ -47,7 +48,7 @@ record ConductSection(
             times.embargoExtensions(),
             extension ->
                 formatMessage(
-                    "embargoExtension",
+                    extension.imposed() == null ? "embargoExtension" : "embargoImposed",
                     formatTime(extension.timeMs()),
                     formatTime(extension.embargoTimeMs())));
   }
@@ -66,6 +67,19 @@ record ConductSection(
                     "outage",
                     formatTime(outage.startTimeMs()),
                     formatDuration(outage.durationMs())));
+  }
+
+  private String formatRevocations() {
+    ElectionFacts.Revocations revocations = facts.revocations();
+    return revocations == null
+        ? ""
+        : formatParagraph(
+            "revocations",
+            facts.roll().size(),
+            revocations.ineligibleCount(),
+            revocations.paperCount(),
+            revocations.eligibleVoterCount(),
+            revocations.eligibleVoterCount() + revocations.paperCount());
   }
 
   private String formatReissues(ElectionFacts.Reissues reissues) {

@@ -15,6 +15,8 @@ import org.mixvote.administration.output.PrintableHtml;
 import org.mixvote.audit.facts.ElectionFacts;
 import org.mixvote.common.Hash;
 import org.mixvote.election.manifest.LocalizedText;
+import org.mixvote.election.result.Outcome;
+import org.mixvote.election.state.time.Cancellation;
 
 /** The result as a page for officials to print and sign. It states totals, not who has won. */
 record ResultCertificate(
@@ -27,7 +29,7 @@ record ResultCertificate(
         + "<main class=\"certificate\"><p>%s</p><h1>%s</h1>\n"
             .formatted(formatMessage("result.title"), formatTranslation(result.title()))
         + (result.rehearsal() ? "<p class=\"notice\">" + formatMessage("rehearsal") + "</p>\n" : "")
-        + (result.outcome() == ResultDocument.Outcome.TOO_FEW_BALLOTS
+        + (result.outcome() == Outcome.TOO_FEW_BALLOTS
             ? "<p class=\"notice\">%s</p>\n"
                 .formatted(
                     formatMessage(
@@ -35,6 +37,7 @@ record ResultCertificate(
                         formatCount(result.voterCount()),
                         formatCount(result.minimumBallotCount())))
             : "")
+        + formatCancellation()
         + formatFacts()
         + result.questions().stream().map(this::formatQuestion).collect(Collectors.joining())
         + new ConductSection(result.facts(), language, openingZone, closingZone).formatHtml()
@@ -43,6 +46,17 @@ record ResultCertificate(
         + "<div class=\"signatures\"><p>%1$s</p><p>%2$s</p><p>%2$s</p></div></main>\n"
             .formatted(formatMessage("result.placeAndDate"), formatMessage("result.signature"))
         + PrintableHtml.DOCUMENT_END;
+  }
+
+  private String formatCancellation() {
+    Cancellation cancellation = result.facts().cancellation();
+    if (cancellation == null) {
+      return "";
+    }
+    String time =
+        language.formatTime(Instant.ofEpochMilli(cancellation.timeMs()).atZone(closingZone));
+    return "<p class=\"notice\">%s <bdi>%s</bdi></p>\n"
+        .formatted(formatMessage("result.cancelled", time), escapeText(cancellation.reason()));
   }
 
   private String formatFacts() {
@@ -55,10 +69,11 @@ record ResultCertificate(
         + formatFact(
             "closing", language.formatTime(computeEffectiveClosingTime().atZone(closingZone)))
         + formatFact("result.reschedules", formatCount(result.rescheduleCount()))
-        + formatFact("result.rollSize", formatCount(result.rollSize()))
+        + formatFact("result.rollSize", formatCount(result.countEligibleVoters()))
         + formatFact("result.counted", formatCount(result.countedBallotCount()))
         + formatFact("result.invalid", formatCount(result.invalidBallotCount()))
-        + formatFact("result.turnout", formatShare(result.voterCount(), result.rollSize()))
+        + formatFact(
+            "result.turnout", formatShare(result.voterCount(), result.countEligibleVoters()))
         + formatFact("result.replaced", formatCount(result.replacedBallotCount()))
         + formatFact(
             "electionId", "<code>" + PrintableHtml.formatHash(result.electionId()) + "</code>")
@@ -79,7 +94,9 @@ record ResultCertificate(
               ? change.closingTimeMs()
               : Math.min(closingTimeMs, change.timeMs());
     }
-    return Instant.ofEpochMilli(closingTimeMs);
+    Cancellation cancellation = result.facts().cancellation();
+    return Instant.ofEpochMilli(
+        cancellation == null ? closingTimeMs : Math.min(closingTimeMs, cancellation.timeMs()));
   }
 
   private String formatFact(String key, String markup) {
@@ -160,7 +177,7 @@ record ResultCertificate(
         """
         .formatted(
             formatMessage("result.verification"),
-            result.outcome() == ResultDocument.Outcome.CERTIFIED
+            result.outcome() == Outcome.CERTIFIED
                 ? formatMessage("result.audit", result.shuffleCount())
                 : formatMessage("result.auditWithoutTotals"),
             result.electionId(),

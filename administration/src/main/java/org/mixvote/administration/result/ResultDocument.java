@@ -18,6 +18,7 @@ import org.mixvote.election.manifest.Choice;
 import org.mixvote.election.manifest.LocalizedText;
 import org.mixvote.election.manifest.Manifest;
 import org.mixvote.election.manifest.Question;
+import org.mixvote.election.result.Outcome;
 import org.mixvote.election.result.QuestionTally;
 import org.mixvote.election.result.Tally;
 import org.mixvote.election.state.ElectionSnapshot;
@@ -27,6 +28,7 @@ import org.mixvote.election.state.time.Schedule;
  * The JSON structure of an exported result, from which the other formats are made. It depends only
  * on the log up to the outcome, so every later archive yields the same document.
  *
+ * @param outcome unless it is {@code certified}, the questions have no counts
  * @param openedTime absent if polls never opened
  * @param voterCount the credentials that have a ballot
  * @param countedBallotCount includes the invalid ballots, but not the replaced ones
@@ -52,12 +54,6 @@ record ResultDocument(
     ElectionFacts facts) {
   static final int FORMAT_VERSION = 2;
 
-  enum Outcome {
-    CERTIFIED,
-    /** Nothing was decrypted, so the questions have no counts. */
-    TOO_FEW_BALLOTS
-  }
-
   record QuestionResult(
       String id, LocalizedText text, List<ChoiceResult> choices, @Nullable Long blankCount) {}
 
@@ -73,7 +69,7 @@ record ResultDocument(
         manifest.getElectionId(),
         manifest.getTitle(),
         manifest.isRehearsal(),
-        tally.isPresent() ? Outcome.CERTIFIED : Outcome.TOO_FEW_BALLOTS,
+        snapshot.getOutcome().orElseThrow(),
         schedule.hasOpened()
             ? Instant.ofEpochMilli(schedule.openedTimeMs().orElseThrow())
                 .atOffset(manifest.getOpeningTime().getOffset())
@@ -107,22 +103,33 @@ record ResultDocument(
         election.facts());
   }
 
+  /** Returns the size of the roll without the revoked indexes. */
+  int countEligibleVoters() {
+    ElectionFacts.Revocations revocations = facts.revocations();
+    return revocations == null ? rollSize : revocations.eligibleVoterCount();
+  }
+
   /** The counts of one question's rows add up to {@code countedBallotCount}. */
   String formatCsv(SpreadsheetCsv csv) {
     Language language = Language.listOffered(title).getFirst();
-    StringBuilder text =
-        new StringBuilder(
-            csv.formatHeader(
-                List.of(
-                    "question_id",
-                    "question",
-                    "kind",
-                    "choice_id",
-                    "choice",
-                    "count",
-                    "roll_size",
-                    "rehearsal",
-                    "election_id")));
+    List<String> header =
+        new ArrayList<>(
+            List.of(
+                "question_id",
+                "question",
+                "kind",
+                "choice_id",
+                "choice",
+                "count",
+                "roll_size",
+                "rehearsal",
+                "election_id"));
+    List<Object> electionCells = new ArrayList<>(List.of(rollSize, rehearsal, electionId));
+    if (facts.revocations() != null) {
+      header.add("eligible_voter_count");
+      electionCells.add(countEligibleVoters());
+    }
+    StringBuilder text = new StringBuilder(csv.formatHeader(header));
     for (QuestionResult question : questions) {
       List<List<Object>> totals = new ArrayList<>();
       question
@@ -141,7 +148,7 @@ record ResultDocument(
         List<Object> cells =
             new ArrayList<>(List.of(question.id(), language.selectTranslation(question.text())));
         cells.addAll(total);
-        cells.addAll(List.of(rollSize, rehearsal, electionId));
+        cells.addAll(electionCells);
         text.append(csv.formatRow(cells));
       }
     }

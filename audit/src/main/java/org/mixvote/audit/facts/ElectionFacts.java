@@ -4,6 +4,7 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.mixvote.election.manifest.LocalizedText;
 import org.mixvote.election.manifest.Question;
+import org.mixvote.election.state.time.Cancellation;
 
 /**
  * What a valid log says about the conduct of an election, as docs/specification/report.md defines
@@ -11,6 +12,7 @@ import org.mixvote.election.manifest.Question;
  *
  * @param outcomeLogSize the number of entries up to and including the one that fixed the outcome
  * @param outcomeLogRoot the Merkle root of those entries, in hexadecimal
+ * @param revocations absent if the manifest's rules allow none
  */
 public record ElectionFacts(
     boolean rehearsal,
@@ -22,6 +24,8 @@ public record ElectionFacts(
     PollingTimes schedule,
     Availability availability,
     Reissues reissues,
+    @Nullable Revocations revocations,
+    @Nullable Cancellation cancellation,
     List<LateComplaint> lateComplaints) {
   /** The limit of each list that only samples a count. */
   static final int MAXIMUM_SAMPLE_SIZE = 20;
@@ -48,8 +52,13 @@ public record ElectionFacts(
       long closedTimeMs,
       List<EmbargoExtension> embargoExtensions) {}
 
-  /** An entry, logged at {@code timeMs}, that delayed the decryption. */
-  public record EmbargoExtension(long logIndex, long timeMs, long embargoTimeMs) {}
+  /**
+   * An entry, logged at {@code timeMs}, that delayed the decryption.
+   *
+   * @param imposed true if the election had no embargo before it, and otherwise absent
+   */
+  public record EmbargoExtension(
+      long logIndex, long timeMs, long embargoTimeMs, @Nullable Boolean imposed) {}
 
   /** A Reschedule entry, logged at {@code timeMs}, with the times that it set. */
   public record ScheduleChange(
@@ -58,7 +67,8 @@ public record ElectionFacts(
   /**
    * A suspension of the polls.
    *
-   * @param endedBy {@code reschedule}, {@code close_confirmation} or {@code timeout}
+   * @param endedBy {@code reschedule}, {@code close_confirmation}, {@code cancellation} or {@code
+   *     timeout}
    */
   public record Suspension(long startTimeMs, long endTimeMs, String endedBy) {}
 
@@ -98,6 +108,9 @@ public record ElectionFacts(
       int currentBallotCount,
       int replacedBallotCount,
       List<ReissueHour> hours) {}
+
+  /** The revoked roll indexes by reason, and the number of the other indexes. */
+  public record Revocations(int paperCount, int ineligibleCount, int eligibleVoterCount) {}
 
   /** The reissues of one UTC hour. */
   public record ReissueHour(long firstTimeMs, long lastTimeMs, int count) {}

@@ -11,23 +11,27 @@ import org.mixvote.audit.facts.ElectionFacts.EmbargoExtension;
 import org.mixvote.audit.facts.ElectionFacts.LateComplaint;
 import org.mixvote.audit.facts.ElectionFacts.Outage;
 import org.mixvote.audit.facts.ElectionFacts.PollingTimes;
+import org.mixvote.audit.facts.ElectionFacts.Revocations;
 import org.mixvote.audit.facts.ElectionFacts.RollKeys;
 import org.mixvote.audit.facts.ElectionFacts.ScheduleChange;
 import org.mixvote.audit.facts.ElectionFacts.Suspension;
 import org.mixvote.common.Hash;
 import org.mixvote.election.entry.BallotEntry;
+import org.mixvote.election.entry.CancellationEntry;
 import org.mixvote.election.entry.CloseConfirmationEntry;
 import org.mixvote.election.entry.ComplaintMessage;
 import org.mixvote.election.entry.ElectionEntry;
 import org.mixvote.election.entry.EmbargoExtensionEntry;
 import org.mixvote.election.entry.ReissueEntry;
 import org.mixvote.election.entry.RescheduleEntry;
+import org.mixvote.election.entry.RevocationEntry;
 import org.mixvote.election.entry.TrusteeEntry;
 import org.mixvote.election.manifest.Manifest;
 import org.mixvote.election.manifest.Roll;
 import org.mixvote.election.participant.TrusteeId;
 import org.mixvote.election.state.ElectionSnapshot;
 import org.mixvote.election.state.EntryObserver;
+import org.mixvote.election.state.ballots.RollChanges;
 import org.mixvote.election.state.time.Schedule;
 
 /** Computes {@link ElectionFacts} from the entries up to the outcome. Not thread-safe. */
@@ -72,6 +76,7 @@ public final class FactsRecorder implements EntryObserver {
   public ElectionFacts buildFacts(Hash outcomeLogRoot) {
     Schedule initial = Schedule.createInitial(manifest);
     Schedule last = getOutcomeSnapshot().schedule();
+    RollChanges rollChanges = current.rollChanges();
     return new ElectionFacts(
         manifest.isRehearsal(),
         manifest.getTitle(),
@@ -94,7 +99,14 @@ public final class FactsRecorder implements EntryObserver {
             outageCount,
             outageDurationMs,
             List.copyOf(longestOutages)),
-        reissues.toReissues(),
+        reissues.toReissues(rollChanges),
+        manifest.getRules().allowsRevocations()
+            ? new Revocations(
+                rollChanges.paperCount(),
+                rollChanges.ineligibleCount(),
+                current.getEligibleVoterCount())
+            : null,
+        last.cancellation().orElse(null),
         List.copyOf(lateComplaints));
   }
 
@@ -103,6 +115,8 @@ public final class FactsRecorder implements EntryObserver {
     switch (entry) {
       case BallotEntry ballot -> reissues.recordBallot(ballot.ballot().getRollIndex());
       case ReissueEntry reissue -> reissues.recordReissue(reissue.rollIndex(), timeMs);
+      case RevocationEntry _ -> {}
+      case CancellationEntry _ -> recordSuspensionEnd(next, "cancellation");
       case RescheduleEntry _ -> {
         Schedule schedule = next.schedule();
         changes.add(
@@ -113,7 +127,11 @@ public final class FactsRecorder implements EntryObserver {
       case CloseConfirmationEntry _ -> recordSuspensionEnd(next, "close_confirmation");
       case EmbargoExtensionEntry extension ->
           embargoExtensions.add(
-              new EmbargoExtension(current.logSize(), timeMs, extension.embargoTimeMs()));
+              new EmbargoExtension(
+                  current.logSize(),
+                  timeMs,
+                  extension.embargoTimeMs(),
+                  current.schedule().embargoTimeMs() == 0 ? true : null));
       case TrusteeEntry signed -> {
         TrusteeId author = signed.author();
         if (signed.message() instanceof ComplaintMessage message

@@ -6,6 +6,7 @@ import java.math.BigDecimal;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.stream.Collectors;
 import org.mixvote.audit.facts.ElectionFacts.Availability;
 import org.mixvote.audit.facts.ElectionFacts.EmbargoExtension;
@@ -14,6 +15,7 @@ import org.mixvote.audit.facts.ElectionFacts.Outage;
 import org.mixvote.audit.facts.ElectionFacts.PollingTimes;
 import org.mixvote.audit.facts.ElectionFacts.ReissueHour;
 import org.mixvote.audit.facts.ElectionFacts.Reissues;
+import org.mixvote.audit.facts.ElectionFacts.Revocations;
 import org.mixvote.audit.facts.ElectionFacts.RollKeys;
 import org.mixvote.audit.facts.ElectionFacts.ScheduleChange;
 import org.mixvote.audit.facts.ElectionFacts.Suspension;
@@ -21,6 +23,7 @@ import org.mixvote.election.json.Json;
 import org.mixvote.election.manifest.Choice;
 import org.mixvote.election.manifest.LocalizedText;
 import org.mixvote.election.manifest.Question;
+import org.mixvote.election.state.time.Cancellation;
 
 /** Formats {@link ElectionFacts} as the lines that both verifiers print. */
 public final class FactsText {
@@ -35,7 +38,9 @@ public final class FactsText {
     text.addTexts(facts);
     text.addRoll(facts.roll());
     text.addSchedule(facts.schedule());
+    Optional.ofNullable(facts.cancellation()).ifPresent(text::addCancellation);
     text.addAvailability(facts.availability());
+    Optional.ofNullable(facts.revocations()).ifPresent(text::addRevocations);
     text.addReissues(facts.reissues());
     facts.lateComplaints().forEach(text::addLateComplaint);
     text.lines.add(
@@ -86,12 +91,31 @@ public final class FactsText {
     lines.add("Polls closed: " + formatTime(times.closedTimeMs()));
     for (EmbargoExtension extension : times.embargoExtensions()) {
       lines.add(
-          "Embargo extended at %s by log entry %s: until %s"
+          "Embargo %s at %s by log entry %s: until %s"
               .formatted(
+                  extension.imposed() == null ? "extended" : "imposed",
                   formatTime(extension.timeMs()),
                   extension.logIndex(),
                   formatTime(extension.embargoTimeMs())));
     }
+  }
+
+  private void addCancellation(Cancellation cancellation) {
+    lines.add(
+        "CANCELLED at %s by log entry %s: %s"
+            .formatted(
+                formatTime(cancellation.timeMs()),
+                cancellation.logIndex(),
+                quoteText(cancellation.reason())));
+  }
+
+  private void addRevocations(Revocations revocations) {
+    lines.add(
+        "Revocations: %s for paper, %s ineligible; %s eligible voters remain"
+            .formatted(
+                revocations.paperCount(),
+                revocations.ineligibleCount(),
+                revocations.eligibleVoterCount()));
   }
 
   private void addAvailability(Availability availability) {
@@ -143,8 +167,12 @@ public final class FactsText {
   /** Quotes each translation, so that no text can pass for a line of the report. */
   private static String formatText(LocalizedText text) {
     return text.translations().entrySet().stream()
-        .map(entry -> entry.getKey() + " " + new String(Json.encode(entry.getValue()), UTF_8))
+        .map(entry -> entry.getKey() + " " + quoteText(entry.getValue()))
         .collect(Collectors.joining(", "));
+  }
+
+  private static String quoteText(String text) {
+    return new String(Json.encode(text), UTF_8);
   }
 
   private static String formatPeriod(long startTimeMs, long endTimeMs) {

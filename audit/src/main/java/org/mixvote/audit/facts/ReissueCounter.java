@@ -7,22 +7,19 @@ import java.util.List;
 import java.util.Map;
 import org.mixvote.audit.facts.ElectionFacts.ReissueHour;
 import org.mixvote.audit.facts.ElectionFacts.Reissues;
+import org.mixvote.election.state.ballots.RollChanges;
 
-/** Counts reissues and the ballots that follow them. Its sets hold roll indexes. */
+/** Counts the facts on reissues that the state lacks. Its sets hold roll indexes. */
 final class ReissueCounter {
   private final BitSet reissuedIndexes = new BitSet();
   private final BitSet indexesWithBallot = new BitSet();
-  private final BitSet indexesWithBallotOfRevokedKey = new BitSet();
   private final BitSet indexesWithBallotOfReissuedKey = new BitSet();
   private final Map<Long, ReissueHour> hours = new LinkedHashMap<>();
   private int afterBallotCount;
-  private long ballotCount;
-  private int replacedBallotCount;
 
   void recordReissue(int rollIndex, long timeMs) {
     reissuedIndexes.set(rollIndex);
     if (indexesWithBallot.get(rollIndex)) {
-      indexesWithBallotOfRevokedKey.set(rollIndex);
       afterBallotCount++;
     }
     hours.merge(
@@ -35,22 +32,17 @@ final class ReissueCounter {
     indexesWithBallot.set(rollIndex);
     if (reissuedIndexes.get(rollIndex)) {
       indexesWithBallotOfReissuedKey.set(rollIndex);
-      ballotCount++;
-    }
-    if (indexesWithBallotOfRevokedKey.get(rollIndex)) {
-      indexesWithBallotOfRevokedKey.clear(rollIndex);
-      replacedBallotCount++;
     }
   }
 
-  Reissues toReissues() {
+  Reissues toReissues(RollChanges totals) {
     return new Reissues(
-        hours.values().stream().mapToInt(ReissueHour::count).sum(),
+        totals.reissueCount(),
         reissuedIndexes.cardinality(),
         afterBallotCount,
-        ballotCount,
+        totals.ballotCountAfterReissue(),
         indexesWithBallotOfReissuedKey.cardinality(),
-        replacedBallotCount,
+        totals.replacedBallotCount(),
         List.copyOf(hours.values()));
   }
 }

@@ -169,6 +169,7 @@ public final class RelayBenchmark implements AutoCloseable {
         actual.mixerCeremony(),
         actual.replicaCeremony(),
         new Turnout(ballotCount, ballotCount),
+        actual.rollChanges(),
         actual.commitments(),
         actual.cascade(),
         actual.count(),

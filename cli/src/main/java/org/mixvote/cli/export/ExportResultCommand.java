@@ -67,10 +67,16 @@ final class ExportResultCommand implements Callable<Integer> {
         "The election is verified.\n\n%s\nWrote %s to %s."
             .formatted(
                 result.getNamedTallies().isEmpty()
-                    ? "There is no result: too few ballots were cast, and none was decrypted.\n"
+                    ? describeMissingResult(result)
                     : TallyText.formatTally(result.getNamedTallies()),
                 String.join(", ", fileNames),
                 outputDirectory));
     return ExitStatus.SUCCESS;
+  }
+
+  private static String describeMissingResult(CertifiedResult result) {
+    return result.isCancelled()
+        ? "There is no result: the election was cancelled, and no ballot was decrypted.\n"
+        : "There is no result: too few ballots were cast, and none was decrypted.\n";
   }
 }

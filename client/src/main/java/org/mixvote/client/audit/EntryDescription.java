@@ -14,13 +14,16 @@ import org.mixvote.audit.source.TiledLog;
 import org.mixvote.common.Hash;
 import org.mixvote.common.MalformedDataException;
 import org.mixvote.election.entry.AccusationMessage;
+import org.mixvote.election.entry.CancellationEntry;
 import org.mixvote.election.entry.ComplaintMessage;
 import org.mixvote.election.entry.ElectionEntry;
+import org.mixvote.election.entry.EmbargoExtensionEntry;
 import org.mixvote.election.entry.EntryHeader;
 import org.mixvote.election.entry.PlaintextsMessage;
 import org.mixvote.election.entry.ReissueEntry;
 import org.mixvote.election.entry.RescheduleEntry;
 import org.mixvote.election.entry.ResultMessage;
+import org.mixvote.election.entry.RevocationEntry;
 import org.mixvote.election.entry.ShuffleMessage;
 import org.mixvote.election.entry.TrusteeEntry;
 import org.mixvote.election.entry.TrusteeMessage;
@@ -87,6 +90,11 @@ public record EntryDescription(
       }
       return switch (ElectionEntry.fromEntry(bytes)) {
         case ReissueEntry entry -> Map.of("roll_index", entry.rollIndex());
+        case RevocationEntry entry ->
+            Map.of("roll_index", entry.rollIndex(), "reason", entry.reason().toString());
+        case CancellationEntry entry -> Map.of("reason", entry.reason());
+        case EmbargoExtensionEntry entry ->
+            Map.of("embargo_time", Instant.ofEpochMilli(entry.embargoTimeMs()).toString());
         case RescheduleEntry entry ->
             Map.of(
                 "opening_time",

@@ -16,6 +16,7 @@ public sealed interface CastOutcome {
             case POLLS_CLOSED -> "polls have closed";
             case NOT_ON_ROLL -> "the roll index is not on the roll";
             case REVOKED_CREDENTIAL -> "the credential was replaced by a reissued one";
+            case REVOKED_INDEX -> "the registrars have revoked this voter's right to vote online";
             case ALREADY_VOTED -> "the credential has voted, and this election allows no revoting";
             case STALE_REPLACED_HASH ->
                 "another ballot of this credential was saved after this one was built";

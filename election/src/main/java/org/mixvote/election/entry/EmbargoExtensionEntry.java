@@ -5,7 +5,7 @@ import org.mixvote.election.manifest.Manifest;
 import org.mixvote.tlog.ReplicaSignature;
 
 /**
- * Moves the end of the embargo later.
+ * Moves the end of the embargo later, or imposes one.
  *
  * @param embargoTimeMs the new time before which nothing is decrypted
  */

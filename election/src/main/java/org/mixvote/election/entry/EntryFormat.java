@@ -4,6 +4,7 @@ import java.util.List;
 import org.mixvote.common.ByteReader;
 import org.mixvote.common.ByteWriter;
 import org.mixvote.common.MalformedDataException;
+import org.mixvote.common.VerificationException;
 import org.mixvote.crypto.ballot.Ballot;
 import org.mixvote.crypto.dkg.Complaint;
 import org.mixvote.crypto.dkg.Deal;
@@ -18,6 +19,8 @@ final class EntryFormat {
   static final int RESCHEDULE = 0x12;
   static final int CLOSE_CONFIRMATION = 0x13;
   static final int EMBARGO_EXTENSION = 0x14;
+  static final int REVOCATION = 0x15;
+  static final int CANCELLATION = 0x16;
   static final int DEAL = 0x20;
   static final int COMPLAINT = 0x21;
   static final int CONFIRMATION = 0x22;
@@ -70,6 +73,15 @@ final class EntryFormat {
         .toBytes();
   }
 
+  static void requireAllRegistrars(String checkName, Manifest manifest, int signerCount) {
+    int registrarCount = manifest.getRegistrars().size();
+    if (signerCount != registrarCount) {
+      throw new VerificationException(
+          checkName,
+          "%s registrars have signed, expected all %s".formatted(signerCount, registrarCount));
+    }
+  }
+
   /** Checks that the type has the format version. */
   static Header readHeader(ByteReader reader) {
     int type = reader.readUint8();
@@ -95,6 +107,9 @@ final class EntryFormat {
           new CloseConfirmationEntry(reader.readUint64(), ReplicaSignature.decodeList(reader));
       case EMBARGO_EXTENSION ->
           new EmbargoExtensionEntry(reader.readUint64(), ReplicaSignature.decodeList(reader));
+      case REVOCATION -> RevocationEntry.decode(reader);
+      case CANCELLATION ->
+          new CancellationEntry(reader.readString(), ReplicaSignature.decodeList(reader));
       case DEAL -> TrusteeEntry.decode(reader, input -> new DealMessage(Deal.decode(input)));
       case COMPLAINT ->
           TrusteeEntry.decode(reader, input -> new ComplaintMessage(Complaint.decode(input)));

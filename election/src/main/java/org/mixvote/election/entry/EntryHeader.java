@@ -25,6 +25,8 @@ public record EntryHeader(long logIndex, String type, String author) {
       case EntryFormat.RESCHEDULE -> "reschedule";
       case EntryFormat.CLOSE_CONFIRMATION -> "close_confirmation";
       case EntryFormat.EMBARGO_EXTENSION -> "embargo_extension";
+      case EntryFormat.REVOCATION -> "revocation";
+      case EntryFormat.CANCELLATION -> "cancellation";
       case EntryFormat.DEAL -> "deal";
       case EntryFormat.COMPLAINT -> "complaint";
       case EntryFormat.CONFIRMATION -> "confirmation";
@@ -49,11 +51,12 @@ public record EntryHeader(long logIndex, String type, String author) {
       case Tick.TYPE,
           EntryFormat.RESCHEDULE,
           EntryFormat.CLOSE_CONFIRMATION,
-          EntryFormat.EMBARGO_EXTENSION ->
+          EntryFormat.EMBARGO_EXTENSION,
+          EntryFormat.CANCELLATION ->
           "the replicas";
       case RejoinNonce.TYPE -> "replica " + Byte.toUnsignedInt(entry[1]);
       case EntryFormat.BALLOT -> "roll index " + Integer.toUnsignedLong(body.getInt());
-      case EntryFormat.REISSUE -> "the registrars";
+      case EntryFormat.REISSUE, EntryFormat.REVOCATION -> "the registrars";
       default ->
           switch (body.get()) {
             case 0 -> "mixer " + Short.toUnsignedInt(body.getShort());

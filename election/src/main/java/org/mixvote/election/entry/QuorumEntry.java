@@ -6,7 +6,7 @@ import org.mixvote.tlog.ReplicaSignature;
 
 /** A change of the schedule that a quorum of replica operators has signed. */
 public sealed interface QuorumEntry extends ElectionEntry
-    permits RescheduleEntry, CloseConfirmationEntry, EmbargoExtensionEntry {
+    permits RescheduleEntry, CloseConfirmationEntry, EmbargoExtensionEntry, CancellationEntry {
   List<ReplicaSignature> signatures();
 
   /** Returns the bytes that each replica signs. */

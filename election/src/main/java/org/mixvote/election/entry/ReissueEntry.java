@@ -2,13 +2,12 @@ package org.mixvote.election.entry;
 
 import java.util.List;
 import org.mixvote.common.ByteReader;
-import org.mixvote.common.VerificationException;
 import org.mixvote.election.manifest.Manifest;
 import org.mixvote.math.Point;
 
 /** Replaces the key of a credential by the sum of {@code parts}, one per registrar in order. */
 public record ReissueEntry(int rollIndex, Point replacedKey, List<ReissuePart> parts)
-    implements ElectionEntry {
+    implements RollChangeEntry {
   public ReissueEntry {
     parts = List.copyOf(parts);
   }
@@ -17,15 +16,10 @@ public record ReissueEntry(int rollIndex, Point replacedKey, List<ReissuePart> p
     return parts.stream().map(ReissuePart::keyPart).reduce(Point.IDENTITY, Point::add);
   }
 
-  /** Throws {@link VerificationException} unless every registrar has contributed a valid part. */
+  @Override
   public void verifyParts(Manifest manifest) {
-    int registrarCount = manifest.getRegistrars().size();
-    if (parts.size() != registrarCount) {
-      throw new VerificationException(
-          "reissue.signature",
-          "%s registrars have signed, expected all %s".formatted(parts.size(), registrarCount));
-    }
-    for (int index = 0; index < registrarCount; index++) {
+    EntryFormat.requireAllRegistrars("reissue.signature", manifest, parts.size());
+    for (int index = 0; index < parts.size(); index++) {
       parts.get(index).verify(manifest, index, rollIndex, replacedKey);
     }
   }

@@ -18,6 +18,8 @@ import org.mixvote.election.json.Constraints;
  * @param suspensionWindowMs the uptime after an outage in which the closing time suspends the polls
  * @param isFirstCounterRequired whether a plaintext counts only with the smallest valid counter
  * @param embargoTimeMs the first scheduled end of the embargo, or 0 without one
+ * @param allowsRevocations whether the registrars can revoke a roll index
+ * @param allowsCourtOrders whether a quorum can delay the opening, impose an embargo or cancel
  */
 public record ElectionRules(
     long keyDeadlineMs,
@@ -28,7 +30,9 @@ public record ElectionRules(
     CascadeRules cascade,
     ShuffleScheme shuffleScheme,
     boolean isFirstCounterRequired,
-    long embargoTimeMs) {
+    long embargoTimeMs,
+    boolean allowsRevocations,
+    boolean allowsCourtOrders) {
   private static final long MINIMUM_OUTAGE_THRESHOLD_MS = 40_000;
   private static final int FIRST_VERSION = 1;
   private static final int SECOND_VERSION = 2;
@@ -72,7 +76,9 @@ public record ElectionRules(
           CascadeRules.ofFirstVersion(timeouts, faultCount),
           ShuffleScheme.TERELIUS_WIKSTROM,
           /* isFirstCounterRequired= */ false,
-          /* embargoTimeMs= */ 0);
+          /* embargoTimeMs= */ 0,
+          /* allowsRevocations= */ false,
+          /* allowsCourtOrders= */ false);
     }
     RuleSettings settings = Objects.requireNonNull(document.rules());
     OffsetDateTime embargoTime = settings.embargoTime();
@@ -87,6 +93,8 @@ public record ElectionRules(
             ? Objects.requireNonNull(settings.shuffle()).toScheme()
             : ShuffleScheme.TERELIUS_WIKSTROM,
         /* isFirstCounterRequired= */ true,
-        embargoTime == null ? 0 : embargoTime.toInstant().toEpochMilli());
+        embargoTime == null ? 0 : embargoTime.toInstant().toEpochMilli(),
+        /* allowsRevocations= */ settings.shuffle() != null,
+        /* allowsCourtOrders= */ settings.shuffle() != null);
   }
 }

@@ -7,7 +7,9 @@ public enum Outcome {
   /** A quorum of replicas posted the same tally. */
   CERTIFIED,
   /** Polls closed below the manifest's minimum ballot count, so nothing is decrypted. */
-  TOO_FEW_BALLOTS;
+  TOO_FEW_BALLOTS,
+  /** A quorum of replica operators ended the election before any decryption. */
+  CANCELLED;
 
   @Override
   public String toString() {

@@ -15,6 +15,7 @@ import org.mixvote.election.participant.Role;
 import org.mixvote.election.participant.TrusteeId;
 import org.mixvote.election.result.Outcome;
 import org.mixvote.election.result.Tally;
+import org.mixvote.election.state.ballots.RollChanges;
 import org.mixvote.election.state.cascade.Cascade;
 import org.mixvote.election.state.cascade.CascadeStatus;
 import org.mixvote.election.state.cascade.Review;
@@ -29,7 +30,8 @@ import org.mixvote.tlog.blob.BlobReference;
  * The state after {@code logSize} entries, without the individual credentials. Immutable, so any
  * thread may keep it.
  *
- * @param cascade present from the close, unless there are too few ballots
+ * @param cascade present from the close, unless there are too few ballots or a cancellation closed
+ *     the polls
  * @param blobs the roll, then each distinct blob that the log names, in log order
  * @param ballotContext present once polls have opened
  */
@@ -41,6 +43,7 @@ public record ElectionSnapshot(
     Ceremony mixerCeremony,
     Ceremony replicaCeremony,
     Turnout turnout,
+    RollChanges rollChanges,
     SortedMap<TrusteeId, Review<CommitmentMessage>> commitments,
     Optional<Cascade> cascade,
     Count count,
@@ -55,6 +58,7 @@ public record ElectionSnapshot(
         new Ceremony(manifest, Role.MIXER),
         new Ceremony(manifest, Role.REPLICA),
         new Turnout(0, 0),
+        RollChanges.NONE,
         Collections.emptySortedMap(),
         Optional.empty(),
         Count.INITIAL,
@@ -158,7 +162,19 @@ public record ElectionSnapshot(
         .toList();
   }
 
+  /** Returns the size of the roll without the revoked indexes. */
+  public int getEligibleVoterCount() {
+    return manifest.getRollSize() - rollChanges.getRevocationCount();
+  }
+
+  public boolean isCancelled() {
+    return schedule.cancellation().isPresent();
+  }
+
   public Optional<Outcome> getOutcome() {
+    if (isCancelled()) {
+      return Optional.of(Outcome.CANCELLED);
+    }
     if (schedule.hasClosed() && cascade.isEmpty()) {
       return Optional.of(Outcome.TOO_FEW_BALLOTS);
     }
@@ -172,12 +188,14 @@ public record ElectionSnapshot(
 
   /** Returns the attempt for which {@code trustee} may post {@code Ready} now, if any. */
   public OptionalInt findReadyAttempt(TrusteeId trustee) {
-    return cascade.isPresent() ? cascade.get().findReadyAttempt(trustee) : OptionalInt.empty();
+    return cascade.isPresent() && !isCancelled()
+        ? cascade.get().findReadyAttempt(trustee)
+        : OptionalInt.empty();
   }
 
   /** Returns the shape of each blob of each entry that {@code trustee} may post now. */
   public List<BlobShape> getAllowedUploads(TrusteeId trustee) {
-    if (getSealedListHash().isPresent()) {
+    if (getSealedListHash().isPresent() && !isCancelled()) {
       return getPhase() == Phase.EMBARGOED ? List.of() : BlobShape.ofShards(getShards());
     }
     if (getOutcome().isPresent()) {

@@ -12,7 +12,7 @@ import org.mixvote.crypto.dkg.VerifiableShare;
 import org.mixvote.election.entry.BallotEntry;
 import org.mixvote.election.entry.DealMessage;
 import org.mixvote.election.entry.QuorumEntry;
-import org.mixvote.election.entry.ReissueEntry;
+import org.mixvote.election.entry.RollChangeEntry;
 import org.mixvote.election.entry.TrusteeEntry;
 import org.mixvote.election.entry.VerifiableShareMessage;
 import org.mixvote.election.manifest.Manifest;
@@ -120,7 +120,7 @@ public final class EntryVerifier {
     DecodedEntry decoded = DecodedEntry.decode(bytes);
     switch (decoded) {
       case DecodedEntry.OfNonce(RejoinNonce nonce) -> nonce.verify(manifest.getLogIdentity());
-      case DecodedEntry.OfElection(ReissueEntry entry, Hash _) -> entry.verifyParts(manifest);
+      case DecodedEntry.OfElection(RollChangeEntry entry, Hash _) -> entry.verifyParts(manifest);
       case DecodedEntry.OfElection(QuorumEntry entry, Hash _) -> entry.verifySignatures(manifest);
       case DecodedEntry.OfElection(TrusteeEntry entry, Hash _) -> verifyMessage(entry, snapshot);
       case DecodedEntry.OfElection(BallotEntry _, Hash hash) ->

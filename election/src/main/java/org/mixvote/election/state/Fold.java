@@ -3,6 +3,7 @@ package org.mixvote.election.state;
 import static org.mixvote.election.state.rejection.RejectedEntryException.rejectIf;
 import static org.mixvote.election.state.rejection.RejectionCode.DUPLICATE;
 import static org.mixvote.election.state.rejection.RejectionCode.INVALID_CONTENT;
+import static org.mixvote.election.state.rejection.RejectionCode.MALFORMED;
 import static org.mixvote.election.state.rejection.RejectionCode.OBSOLETE;
 import static org.mixvote.election.state.rejection.RejectionCode.PREMATURE;
 
@@ -20,6 +21,7 @@ import org.mixvote.crypto.dkg.VerifiableShare;
 import org.mixvote.election.entry.AccusationMessage;
 import org.mixvote.election.entry.AggregateShareMessage;
 import org.mixvote.election.entry.BallotEntry;
+import org.mixvote.election.entry.CancellationEntry;
 import org.mixvote.election.entry.CloseConfirmationEntry;
 import org.mixvote.election.entry.CommitmentMessage;
 import org.mixvote.election.entry.ComplaintMessage;
@@ -35,6 +37,7 @@ import org.mixvote.election.entry.ReadyMessage;
 import org.mixvote.election.entry.ReissueEntry;
 import org.mixvote.election.entry.RescheduleEntry;
 import org.mixvote.election.entry.ResultMessage;
+import org.mixvote.election.entry.RevocationEntry;
 import org.mixvote.election.entry.ShuffleMessage;
 import org.mixvote.election.entry.TrusteeEntry;
 import org.mixvote.election.entry.TrusteeMessage;
@@ -55,6 +58,7 @@ import org.mixvote.election.state.count.Count;
 import org.mixvote.election.state.rejection.RejectedEntryException;
 import org.mixvote.election.state.rejection.Rejection;
 import org.mixvote.election.state.time.BoardClock;
+import org.mixvote.election.state.time.Cancellation;
 import org.mixvote.election.state.time.Schedule;
 import org.mixvote.tlog.blob.BlobReference;
 import org.mixvote.tlog.blob.StoredBlob;
@@ -104,6 +108,7 @@ final class Fold {
         mixerCeremony,
         replicaCeremony,
         turnout,
+        ballotBox.getRollChanges(),
         commitments,
         cascade,
         count,
@@ -134,6 +139,9 @@ final class Fold {
   private void applyTick(Tick tick) {
     BoardClock previousClock = clock;
     clock = clock.withTick(tick, manifest.getTimeouts().maximumTickGapMs());
+    if (schedule.cancellation().isPresent()) {
+      return;
+    }
     if (schedule.hasClosed()) {
       cascade =
           cascade.map(
@@ -170,20 +178,28 @@ final class Fold {
       case BallotEntry(Ballot ballot) -> applyBallot(ballot, hash);
       case ReissueEntry reissue -> {
         schedule.requireNotClosed();
-        ballotBox.reissueCredential(reissue);
+        ballotBox.reissueCredential(reissue, logSize);
+      }
+      case RevocationEntry revocation -> {
+        requireKnownType(manifest.getRules().allowsRevocations(), "revocation");
+        schedule.requireNotClosed();
+        ballotBox.revokeIndex(revocation, logSize, clock.timeMs());
       }
       case RescheduleEntry signed ->
-          updateSchedule(
-              schedule.withReschedule(signed.reschedule(), clock.timeMs(), manifest.isRehearsal()));
+          updateSchedule(schedule.withReschedule(signed.reschedule(), clock.timeMs(), manifest));
       case CloseConfirmationEntry confirmation ->
           updateSchedule(
               schedule.withCloseConfirmation(confirmation.suspendedTimeMs(), clock.timeMs()));
       case EmbargoExtensionEntry extension -> {
-        rejectIf(
-            toSnapshot().getPhase().compareTo(Phase.EMBARGOED) > 0,
-            OBSOLETE,
-            () -> "the embargo has ended");
-        schedule = schedule.withEmbargoExtension(extension.embargoTimeMs());
+        requireNoReleasedShare();
+        schedule =
+            schedule.withEmbargoExtension(
+                extension.embargoTimeMs(), clock.timeMs(), manifest.getRules());
+      }
+      case CancellationEntry(String reason, _) -> {
+        requireKnownType(manifest.getRules().allowsCourtOrders(), "cancellation");
+        requireNoReleasedShare();
+        schedule = schedule.withCancellation(new Cancellation(logSize, clock.timeMs(), reason));
       }
       case TrusteeEntry signed -> {
         requireFirstEntryHash(signed.firstEntryHash());
@@ -301,6 +317,23 @@ final class Fold {
         blobs = ImmutableCollections.appendElement(blobs, blob.reference());
       }
     }
+  }
+
+  /** Shares travel outside the log from the first state in the phase {@code DECRYPTION} on. */
+  private void requireNoReleasedShare() {
+    ElectionSnapshot snapshot = toSnapshot();
+    rejectIf(
+        snapshot.getPhase().compareTo(Phase.EMBARGOED) > 0,
+        OBSOLETE,
+        () ->
+            snapshot
+                .getOutcome()
+                .map(outcome -> "the election has ended with the outcome " + outcome)
+                .orElse("decryption has begun: the cascade is sealed, and no embargo holds"));
+  }
+
+  private static void requireKnownType(boolean isKnown, String typeName) {
+    rejectIf(!isKnown, MALFORMED, () -> "this manifest version has no " + typeName + " entry");
   }
 
   private void requireFirstTick() {

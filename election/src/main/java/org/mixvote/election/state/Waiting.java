@@ -18,6 +18,7 @@ import org.mixvote.election.state.cascade.Review;
 import org.mixvote.election.state.ceremony.Ceremony;
 import org.mixvote.election.state.ceremony.CeremonyPhase;
 import org.mixvote.election.state.count.Count;
+import org.mixvote.election.state.time.Cancellation;
 import org.mixvote.election.state.time.Schedule;
 
 /**
@@ -204,10 +205,14 @@ public record Waiting(List<TrusteeId> trustees, long sinceTimeMs, String nextSte
 
   private static Waiting describeEnd(ElectionSnapshot snapshot) {
     List<Logged<ResultMessage>> results = snapshot.count().results();
+    Schedule schedule = snapshot.schedule();
     return new Waiting(
         List.of(),
         results.isEmpty()
-            ? snapshot.schedule().closedTimeMs().orElseThrow()
+            ? schedule
+                .cancellation()
+                .map(Cancellation::timeMs)
+                .orElse(schedule.closedTimeMs().orElseThrow())
             : results.getLast().timeMs(),
         "the election has ended with the outcome " + snapshot.getOutcome().orElseThrow());
   }

@@ -8,7 +8,7 @@ import org.mixvote.election.result.Tally;
 /**
  * The findings about a finished election whose outcome is proven.
  *
- * @param tally recomputed from the board; empty if there were too few ballots to decrypt
+ * @param tally recomputed from the board; empty if the outcome has none
  * @param acceptedShuffles the authors, in cascade order
  * @param misconduct false entries, none of which affected the outcome
  */

@@ -144,11 +144,19 @@ public final class TranscriptVerifier {
   /** Also requires {@code verdict.disagreement}. */
   private List<Misconduct> listMisconductBeforeSeal(ElectionSnapshot snapshot) {
     List<Misconduct> misconduct = new ArrayList<>(Misconduct.listInvalidDeals(snapshot));
-    for (Review<?> review : listReviews(snapshot).toList()) {
+    List<Review<ShuffleMessage>> undecidedShuffles =
+        snapshot.cascade().stream()
+            .flatMap(cascade -> cascade.getShuffles().stream())
+            .filter(review -> review.status() == ReviewStatus.PENDING)
+            .toList();
+    for (Review<?> review :
+        listReviews(snapshot).filter(review -> !undecidedShuffles.contains(review)).toList()) {
       ReviewFinding finding = checkReview(snapshot, cascadeChecker, review);
       finding.requireAgreement();
       finding.listMisconduct().forEach(misconduct::add);
     }
+    undecidedShuffles.forEach(
+        review -> checkVoidedReview(snapshot, review).forEach(misconduct::add));
     for (Review<ShuffleMessage> voided :
         snapshot.cascade().map(Cascade::getVoidedReviews).orElse(List.of())) {
       checkVoidedReview(snapshot, voided).forEach(misconduct::add);

@@ -69,7 +69,9 @@ class ManifestTest {
                 cascade,
                 ShuffleScheme.TERELIUS_WIKSTROM,
                 true,
-                0));
+                0,
+                false,
+                false));
     assertThat(Timeouts.DEFAULT.withMinimumTickGap()).isEqualTo(Timeouts.DEFAULT);
   }
 
@@ -104,7 +106,9 @@ class ManifestTest {
                 cascade,
                 ShuffleScheme.TERELIUS_WIKSTROM,
                 false,
-                0));
+                0,
+                false,
+                false));
     assertRefused(
         builder -> builder.setTimeouts(timeouts), "maximum_tick_gap_ms is 3000, expected 13000");
   }

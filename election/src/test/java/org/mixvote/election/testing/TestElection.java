@@ -20,6 +20,7 @@ import org.mixvote.crypto.dkg.Deal;
 import org.mixvote.crypto.dkg.DkgParameters;
 import org.mixvote.crypto.dkg.VerifiableShare;
 import org.mixvote.crypto.secret.SecretSeed;
+import org.mixvote.election.entry.CancellationEntry;
 import org.mixvote.election.entry.CloseConfirmationEntry;
 import org.mixvote.election.entry.ComplaintMessage;
 import org.mixvote.election.entry.DealMessage;
@@ -29,6 +30,8 @@ import org.mixvote.election.entry.ReissueEntry;
 import org.mixvote.election.entry.ReissuePart;
 import org.mixvote.election.entry.Reschedule;
 import org.mixvote.election.entry.RescheduleEntry;
+import org.mixvote.election.entry.RevocationEntry;
+import org.mixvote.election.entry.RevocationReason;
 import org.mixvote.election.entry.TrusteeEntry;
 import org.mixvote.election.entry.TrusteeMessage;
 import org.mixvote.election.entry.VerifiableShareMessage;
@@ -269,6 +272,24 @@ public final class TestElection {
               manifest, key, rollIndex, replacedKey, code.deriveKeyPart(NONCE, rollIndex)));
     }
     return new ReissueEntry(rollIndex, replacedKey, parts);
+  }
+
+  /** Revokes {@code rollIndex}, naming the key of {@code issueNumber}. */
+  public RevocationEntry createRevocation(int rollIndex, int issueNumber, RevocationReason reason) {
+    Point key = Point.decode(deriveCredential(rollIndex, issueNumber).getPublicKeyBytes());
+    byte[] message =
+        new RevocationEntry(rollIndex, key, reason, List.of()).buildSignedMessage(manifest);
+    return new RevocationEntry(
+        rollIndex,
+        key,
+        reason,
+        getKeys(Role.REGISTRAR).stream()
+            .map(signer -> signer.getSigningKey().sign(message))
+            .toList());
+  }
+
+  public CancellationEntry signCancellation(String reason) {
+    return signQuorumEntry(signatures -> new CancellationEntry(reason, signatures));
   }
 
   /** Signs {@code reschedule} with the smallest quorum. */

@@ -10,6 +10,7 @@ import org.mixvote.election.entry.VerdictSubject;
 import org.mixvote.election.manifest.Manifest;
 import org.mixvote.election.participant.AddressSource;
 import org.mixvote.election.participant.KeyFile;
+import org.mixvote.election.state.ElectionSnapshot;
 import org.mixvote.election.state.Phase;
 import org.mixvote.trustee.Trustee;
 import org.mixvote.trustee.TrusteeDecorator;
@@ -102,7 +103,8 @@ public final class ReplicaDuties implements AutoCloseable {
 
   /** Tells whether the election has ended, and the log names each sender of an invalid shard. */
   public boolean hasCheckedShares() {
-    return hasCheckedShares.get();
+    return hasCheckedShares.get()
+        || trustee.findNewestSnapshot().filter(ElectionSnapshot::isCancelled).isPresent();
   }
 
   @Override

@@ -276,6 +276,7 @@ class RelayTest {
             state.mixerCeremony(),
             state.replicaCeremony(),
             new Turnout(BALLOT_COUNT, BALLOT_COUNT),
+            state.rollChanges(),
             state.commitments(),
             state.cascade(),
             state.count(),

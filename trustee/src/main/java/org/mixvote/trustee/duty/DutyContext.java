@@ -42,7 +42,9 @@ public record DutyContext(
 
   /** Throws {@link CancellationException} once {@code lease} has ended. */
   void requireLiveLease(Lease lease) {
-    if (!getNewestSnapshot().cascade().flatMap(Cascade::getLease).equals(Optional.of(lease))) {
+    ElectionSnapshot snapshot = getNewestSnapshot();
+    if (snapshot.isCancelled()
+        || !snapshot.cascade().flatMap(Cascade::getLease).equals(Optional.of(lease))) {
       throw new CancellationException("lease " + lease.number() + " has ended");
     }
   }
@@ -87,8 +89,10 @@ public record DutyContext(
   }
 
   /**
-   * Tells whether this trustee may use its key share. Shares travel outside the log, so its own
-   * clock must have reached the end of the embargo too.
+   * Tells whether this trustee may release anything computed with its key share. The phase means
+   * that {@code snapshot} is sealed, not cancelled and not embargoed, after which the log admits no
+   * court order. Shares travel outside the log, so this trustee's own clock must have reached the
+   * end of the embargo too.
    */
   boolean mayDecrypt(ElectionSnapshot snapshot) {
     return snapshot.getPhase() == Phase.DECRYPTION

@@ -38,8 +38,19 @@ public final class DutyRunner implements AutoCloseable {
     this.alarmHandler = alarmHandler;
   }
 
-  /** Calls {@code duty} with each newest snapshot. */
+  /** Calls {@code duty} with each newest snapshot, until the election is cancelled. */
   public void startDuty(String name, Duty duty) {
+    startPermanentDuty(
+        name,
+        snapshot -> {
+          if (!snapshot.isCancelled()) {
+            duty.handleSnapshot(snapshot);
+          }
+        });
+  }
+
+  /** Calls {@code duty} with each newest snapshot, also after a cancellation. */
+  public void startPermanentDuty(String name, Duty duty) {
     AtomicLong handledLogSize = new AtomicLong();
     startLoop(
         name,

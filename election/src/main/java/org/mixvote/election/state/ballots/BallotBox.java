@@ -8,16 +8,19 @@ import static org.mixvote.election.state.rejection.RejectionCode.NOT_ON_ROLL;
 import static org.mixvote.election.state.rejection.RejectionCode.RATE_LIMITED;
 import static org.mixvote.election.state.rejection.RejectionCode.REUSED_EPHEMERAL_KEY;
 import static org.mixvote.election.state.rejection.RejectionCode.REVOKED_CREDENTIAL;
+import static org.mixvote.election.state.rejection.RejectionCode.REVOKED_INDEX;
 import static org.mixvote.election.state.rejection.RejectionCode.STALE_REPLACED_HASH;
 import static org.mixvote.election.state.rejection.RejectionCode.UNKNOWN_CREDENTIAL;
 import static org.mixvote.election.state.rejection.RejectionCode.UNKNOWN_REPLACED_HASH;
 
+import java.time.Instant;
 import java.util.Arrays;
 import java.util.Optional;
 import org.mixvote.common.ByteWriter;
 import org.mixvote.common.Hash;
 import org.mixvote.crypto.ballot.Ballot;
 import org.mixvote.election.entry.ReissueEntry;
+import org.mixvote.election.entry.RevocationEntry;
 import org.mixvote.election.manifest.Manifest;
 import org.mixvote.election.state.collection.ByteStringSet;
 import org.mixvote.election.state.collection.FingerprintSet;
@@ -25,7 +28,7 @@ import org.mixvote.election.state.rejection.RejectedEntryException;
 import org.mixvote.election.state.rejection.Rejection;
 import org.mixvote.math.Point;
 
-/** The rules for ballots and reissues. Each runs all its checks before it changes anything. */
+/** The rules for ballots and roll changes. Each runs all its checks before it changes anything. */
 public final class BallotBox {
   private static final int REVOTE_BURST = 20;
   private static final int MAXIMUM_REISSUE_COUNT = 15;
@@ -35,23 +38,31 @@ public final class BallotBox {
   private final ByteStringSet ephemeralKeys;
   private final ByteStringSet replacedHashes;
   private final ByteStringSet revokedKeys;
+  private RollChanges rollChanges;
 
   private BallotBox(
       Manifest manifest,
       CredentialTable credentials,
       ByteStringSet ephemeralKeys,
       ByteStringSet replacedHashes,
-      ByteStringSet revokedKeys) {
+      ByteStringSet revokedKeys,
+      RollChanges rollChanges) {
     this.manifest = manifest;
     this.credentials = credentials;
     this.ephemeralKeys = ephemeralKeys;
     this.replacedHashes = replacedHashes;
     this.revokedKeys = revokedKeys;
+    this.rollChanges = rollChanges;
   }
 
   public static BallotBox createEmpty(Manifest manifest, CredentialTable credentials) {
     return new BallotBox(
-        manifest, credentials, new FingerprintSet(), new FingerprintSet(), new FingerprintSet());
+        manifest,
+        credentials,
+        new FingerprintSet(),
+        new FingerprintSet(),
+        new FingerprintSet(),
+        RollChanges.NONE);
   }
 
   /** Returns a box with the same content whose changes do not reach this one. */
@@ -61,13 +72,20 @@ public final class BallotBox {
         new OverlayCredentialTable(credentials),
         ephemeralKeys.createOverlay(),
         replacedHashes.createOverlay(),
-        revokedKeys.createOverlay());
+        revokedKeys.createOverlay(),
+        rollChanges);
+  }
+
+  public RollChanges getRollChanges() {
+    return rollChanges;
   }
 
   public CredentialState getCredential(int rollIndex) {
     CredentialTable.KeyRow key = credentials.getKey(rollIndex);
     return new CredentialState(
-        key.keyBytes(), credentials.findBallot(rollIndex).map(CredentialTable.BallotRow::ballot));
+        key.keyBytes(),
+        credentials.findBallot(rollIndex).map(CredentialTable.BallotRow::ballot),
+        key.revocation());
   }
 
   /** Returns a view of the current ballots. The box must not change afterwards. */
@@ -78,7 +96,8 @@ public final class BallotBox {
   /** Makes a verified ballot current, and tells whether it is its credential's first. */
   public boolean addBallot(Ballot ballot, LoggedBallot logged, long timeMs) {
     int rollIndex = ballot.getRollIndex();
-    requireCurrentKey(rollIndex, ballot.getCredentialKeyBytes());
+    CredentialTable.KeyRow key = requireActiveIndex(rollIndex);
+    requireCurrentKey(rollIndex, key, ballot.getCredentialKeyBytes());
     Optional<CredentialTable.BallotRow> current = credentials.findBallot(rollIndex);
     Optional<Hash> currentHash = current.map(row -> row.ballot().ballotHash());
     requireReplacedHash(rollIndex, ballot.getReplacedBallotHash(), currentHash);
@@ -96,15 +115,21 @@ public final class BallotBox {
     credentials.putBallot(
         rollIndex,
         new CredentialTable.BallotRow(logged, ballot.getCiphertextBytes(), refillTimeMs));
+    if (key.reissueCount() > 0) {
+      rollChanges =
+          rollChanges.withBallotAfterReissue(
+              current.isPresent() && current.get().ballot().logIndex() < key.reissueLogIndex());
+    }
     return current.isEmpty();
   }
 
   /** Applies a verified reissue. The credential keeps its ballot and its rate limit. */
-  public void reissueCredential(ReissueEntry reissue) {
+  public void reissueCredential(ReissueEntry reissue, long logIndex) {
     int rollIndex = reissue.rollIndex();
     byte[] replacedKey = reissue.replacedKey().toBytes();
-    requireCurrentKey(rollIndex, replacedKey);
-    int reissueCount = credentials.getKey(rollIndex).reissueCount();
+    CredentialTable.KeyRow key = requireActiveIndex(rollIndex);
+    requireCurrentKey(rollIndex, key, replacedKey);
+    int reissueCount = key.reissueCount();
     rejectIf(
         reissueCount == MAXIMUM_REISSUE_COUNT,
         LIMIT_REACHED,
@@ -119,16 +144,56 @@ public final class BallotBox {
         () -> "the new key of roll index " + rollIndex + " is the identity or was its key before");
 
     revokedKeys.add(qualifyKey(rollIndex, replacedKey));
-    credentials.putKey(rollIndex, new CredentialTable.KeyRow(newKey.toBytes(), reissueCount + 1));
+    credentials.putKey(
+        rollIndex,
+        new CredentialTable.KeyRow(newKey.toBytes(), reissueCount + 1, logIndex, Optional.empty()));
+    rollChanges = rollChanges.withReissue();
   }
 
-  private void requireCurrentKey(int rollIndex, byte[] key) {
+  /** Applies a verified revocation. It never follows a ballot, so it annuls none. */
+  public void revokeIndex(RevocationEntry revocation, long logIndex, long timeMs) {
+    int rollIndex = revocation.rollIndex();
+    CredentialTable.KeyRow key = requireActiveIndex(rollIndex);
+    rejectIf(
+        credentials.hasBallot(rollIndex),
+        ALREADY_VOTED,
+        () -> "roll index " + rollIndex + " has a saved ballot, which nothing annuls");
+    requireCurrentKey(rollIndex, key, revocation.revokedKey().toBytes());
+
+    credentials.putKey(
+        rollIndex,
+        new CredentialTable.KeyRow(
+            key.keyBytes(),
+            key.reissueCount(),
+            key.reissueLogIndex(),
+            Optional.of(new LoggedRevocation(logIndex, timeMs, revocation.reason()))));
+    rollChanges = rollChanges.withRevocation(revocation.reason());
+  }
+
+  private CredentialTable.KeyRow requireActiveIndex(int rollIndex) {
     rejectIf(
         rollIndex >= manifest.getRollSize(),
         NOT_ON_ROLL,
         () ->
             "roll index %s is beyond the roll of %s".formatted(rollIndex, manifest.getRollSize()));
-    boolean isCurrent = Arrays.equals(credentials.getKey(rollIndex).keyBytes(), key);
+    CredentialTable.KeyRow key = credentials.getKey(rollIndex);
+    if (key.revocation().isPresent()) {
+      LoggedRevocation revocation = key.revocation().get();
+      throw new RejectedEntryException(
+          new Rejection(
+              REVOKED_INDEX,
+              "log entry %s revoked roll index %s at %s, with the reason %s"
+                  .formatted(
+                      revocation.logIndex(),
+                      rollIndex,
+                      Instant.ofEpochMilli(revocation.timeMs()),
+                      revocation.reason())));
+    }
+    return key;
+  }
+
+  private void requireCurrentKey(int rollIndex, CredentialTable.KeyRow current, byte[] key) {
+    boolean isCurrent = Arrays.equals(current.keyBytes(), key);
     rejectIf(
         !isCurrent && revokedKeys.contains(qualifyKey(rollIndex, key)),
         REVOKED_CREDENTIAL,

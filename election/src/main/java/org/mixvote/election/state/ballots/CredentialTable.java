@@ -4,9 +4,17 @@ import java.util.Optional;
 
 /** The mutable state of every credential, by roll index. */
 public interface CredentialTable {
-  /** A credential's key after {@code reissueCount} reissues. */
+  /**
+   * A credential's key after {@code reissueCount} reissues.
+   *
+   * @param reissueLogIndex the log index of the latest reissue, or 0 without one
+   */
   @SuppressWarnings("ArrayRecordComponent") // Never compared or modified.
-  record KeyRow(byte[] keyBytes, int reissueCount) {}
+  record KeyRow(
+      byte[] keyBytes,
+      int reissueCount,
+      long reissueLogIndex,
+      Optional<LoggedRevocation> revocation) {}
 
   /**
    * A credential's current ballot.

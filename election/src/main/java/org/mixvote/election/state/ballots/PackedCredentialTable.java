@@ -23,7 +23,7 @@ public final class PackedCredentialTable implements CredentialTable {
   private static final int ROWS_PER_PAGE = 1 << 20;
 
   private final Roll roll;
-  private final Map<Integer, KeyRow> reissuedKeys = new HashMap<>();
+  private final Map<Integer, KeyRow> changedKeys = new HashMap<>();
   private final ByteBuffer[] pages;
 
   @SuppressWarnings("UnusedVariable") // Keeps the compiler from removing the loads.
@@ -40,13 +40,15 @@ public final class PackedCredentialTable implements CredentialTable {
 
   @Override
   public KeyRow getKey(int rollIndex) {
-    KeyRow reissued = reissuedKeys.get(rollIndex);
-    return reissued != null ? reissued : new KeyRow(roll.getKeyBytes(rollIndex), 0);
+    KeyRow changed = changedKeys.get(rollIndex);
+    return changed != null
+        ? changed
+        : new KeyRow(roll.getKeyBytes(rollIndex), 0, 0, Optional.empty());
   }
 
   @Override
   public void putKey(int rollIndex, KeyRow row) {
-    reissuedKeys.put(rollIndex, row);
+    changedKeys.put(rollIndex, row);
   }
 
   @Override

@@ -23,7 +23,9 @@ public enum RejectionCode {
   NOT_ON_ROLL(true),
   /** A reissue has replaced the key. */
   REVOKED_CREDENTIAL(true),
-  /** Revoting is off, and the credential has a ballot. */
+  /** The registrars have revoked the roll index. */
+  REVOKED_INDEX(true),
+  /** The credential has a ballot, and revoting is off or the entry is a revocation. */
   ALREADY_VOTED(true),
   /** The ballot replaces none, or one that is already replaced, but the credential has a ballot. */
   STALE_REPLACED_HASH(true),

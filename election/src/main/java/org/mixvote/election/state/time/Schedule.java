@@ -9,6 +9,7 @@ import static org.mixvote.election.state.rejection.RejectionCode.POLLS_SUSPENDED
 import static org.mixvote.election.state.rejection.RejectionCode.PREMATURE;
 
 import java.time.Instant;
+import java.util.Optional;
 import java.util.OptionalLong;
 import org.mixvote.election.entry.Reschedule;
 import org.mixvote.election.manifest.ElectionRules;
@@ -22,6 +23,7 @@ import org.mixvote.election.state.rejection.Rejection;
  * @param suspendedTimeMs the time of the suspending tick, while polls are suspended
  * @param windowEndUptimeMs the uptime at which the suspension window of the last outage ends
  * @param embargoTimeMs the time before which nothing is decrypted, or 0 without an embargo
+ * @param cancellation present once the election is cancelled, which also closes the polls
  */
 public record Schedule(
     long openingTimeMs,
@@ -31,7 +33,8 @@ public record Schedule(
     OptionalLong suspendedTimeMs,
     OptionalLong closedTimeMs,
     long windowEndUptimeMs,
-    long embargoTimeMs) {
+    long embargoTimeMs,
+    Optional<Cancellation> cancellation) {
   public static Schedule createInitial(Manifest manifest) {
     return new Schedule(
         manifest.getOpeningTime().toInstant().toEpochMilli(),
@@ -41,7 +44,8 @@ public record Schedule(
         OptionalLong.empty(),
         OptionalLong.empty(),
         0,
-        manifest.getRules().embargoTimeMs());
+        manifest.getRules().embargoTimeMs(),
+        Optional.empty());
   }
 
   public boolean hasOpened() {
@@ -62,6 +66,11 @@ public record Schedule(
 
   /** Returns the rejection of every ballot while polls are not open. */
   public Rejection createBallotRejection() {
+    if (cancellation.isPresent()) {
+      return new Rejection(
+          POLLS_CLOSED,
+          "the election was cancelled at " + Instant.ofEpochMilli(cancellation.get().timeMs()));
+    }
     if (hasClosed()) {
       return new Rejection(
           POLLS_CLOSED, "polls closed at " + Instant.ofEpochMilli(closedTimeMs.getAsLong()));
@@ -107,11 +116,12 @@ public record Schedule(
   }
 
   /** Applies {@code reschedule} at the board time {@code timeMs}. It ends a suspension. */
-  public Schedule withReschedule(Reschedule reschedule, long timeMs, boolean isRehearsal) {
+  public Schedule withReschedule(Reschedule reschedule, long timeMs, Manifest manifest) {
     requireNotClosed();
     RejectedEntryException.requireSequenceNumber(
         "reschedule", reschedule.sequenceNumber(), rescheduleCount);
-    if (!isRehearsal) {
+    if (!manifest.isRehearsal()) {
+      requireOpeningTime(reschedule, manifest.getRules());
       requirePostponement(reschedule, timeMs);
     }
     long delayMs = Math.max(0, reschedule.closingTimeMs() - closingTimeMs);
@@ -124,7 +134,8 @@ public record Schedule(
             OptionalLong.empty(),
             closedTimeMs,
             windowEndUptimeMs,
-            embargoTimeMs == 0 ? 0 : embargoTimeMs + delayMs);
+            embargoTimeMs == 0 ? 0 : embargoTimeMs + delayMs,
+            cancellation);
     return isSuspended() && next.closingTimeMs <= timeMs ? next.withClose(timeMs) : next;
   }
 
@@ -139,15 +150,19 @@ public record Schedule(
   }
 
   /** Moves the end of the embargo to {@code timeMs}, before decryption has begun. */
-  public Schedule withEmbargoExtension(long timeMs) {
+  public Schedule withEmbargoExtension(long timeMs, long boardTimeMs, ElectionRules rules) {
     rejectIf(
-        embargoTimeMs == 0 || timeMs > Reschedule.MAXIMUM_TIME_MS,
+        (embargoTimeMs == 0 && !rules.allowsCourtOrders()) || timeMs > Reschedule.MAXIMUM_TIME_MS,
         INVALID_CONTENT,
         () -> "the election has no embargo, or the time is after the year 9999");
     rejectIf(
         timeMs <= embargoTimeMs,
         OBSOLETE,
         () -> "the embargo already lasts until " + Instant.ofEpochMilli(embargoTimeMs));
+    rejectIf(
+        rules.allowsCourtOrders() && timeMs <= boardTimeMs,
+        OBSOLETE,
+        () -> "the embargo time %s has passed".formatted(Instant.ofEpochMilli(timeMs)));
     return new Schedule(
         openingTimeMs,
         closingTimeMs,
@@ -156,17 +171,55 @@ public record Schedule(
         suspendedTimeMs,
         closedTimeMs,
         windowEndUptimeMs,
-        timeMs);
+        timeMs,
+        cancellation);
+  }
+
+  /** Cancels the election before decryption has begun, and closes polls that have not closed. */
+  public Schedule withCancellation(Cancellation logged) {
+    return new Schedule(
+        openingTimeMs,
+        closingTimeMs,
+        rescheduleCount,
+        openedTimeMs,
+        OptionalLong.empty(),
+        OptionalLong.of(closedTimeMs.orElse(logged.timeMs())),
+        windowEndUptimeMs,
+        embargoTimeMs,
+        Optional.of(logged));
+  }
+
+  /** A delay of the opening never shortens the polling period. */
+  private void requireOpeningTime(Reschedule reschedule, ElectionRules rules) {
+    long delayMs = reschedule.openingTimeMs() - openingTimeMs;
+    if (delayMs == 0) {
+      return;
+    }
+    rejectIf(
+        delayMs < 0 || !rules.allowsCourtOrders(),
+        INVALID_CONTENT,
+        () ->
+            "outside a rehearsal the opening time %s cannot change to %s"
+                .formatted(
+                    Instant.ofEpochMilli(openingTimeMs),
+                    Instant.ofEpochMilli(reschedule.openingTimeMs())));
+    rejectIf(
+        hasOpened(),
+        OBSOLETE,
+        () -> "polls opened at " + Instant.ofEpochMilli(openedTimeMs.orElseThrow()));
+    rejectIf(
+        reschedule.closingTimeMs() - closingTimeMs < delayMs,
+        INVALID_CONTENT,
+        () -> "the opening is delayed by %s ms, but the close by less".formatted(delayMs));
   }
 
   private void requirePostponement(Reschedule reschedule, long timeMs) {
     rejectIf(
-        reschedule.openingTimeMs() != openingTimeMs || reschedule.closingTimeMs() <= closingTimeMs,
+        reschedule.closingTimeMs() <= closingTimeMs,
         INVALID_CONTENT,
         () ->
-            "outside a rehearsal the opening time must stay %s, and the closing time be after %s"
-                .formatted(
-                    Instant.ofEpochMilli(openingTimeMs), Instant.ofEpochMilli(closingTimeMs)));
+            "outside a rehearsal the closing time must be after "
+                + Instant.ofEpochMilli(closingTimeMs));
     rejectIf(
         reschedule.closingTimeMs() <= timeMs,
         OBSOLETE,
@@ -184,7 +237,8 @@ public record Schedule(
         suspended,
         closedTimeMs,
         windowEndMs,
-        embargoTimeMs);
+        embargoTimeMs,
+        cancellation);
   }
 
   private Schedule withClose(long timeMs) {
@@ -196,6 +250,7 @@ public record Schedule(
         OptionalLong.empty(),
         OptionalLong.of(timeMs),
         windowEndUptimeMs,
-        embargoTimeMs);
+        embargoTimeMs,
+        cancellation);
   }
 }
