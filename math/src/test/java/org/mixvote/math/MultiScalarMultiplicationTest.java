@@ -1,5 +1,6 @@
 package org.mixvote.math;
 
+import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.mixvote.math.Oracle.assertLogarithm;
 import static org.mixvote.math.Oracle.drawSmallValues;
@@ -60,6 +61,23 @@ class MultiScalarMultiplicationTest {
     assertLogarithm(
         MultiScalarMultiplication.compute(Oracle.toPoints(logarithms).gather(indexes), scalars),
         scalars.innerProduct(Oracle.toScalars(logarithms).gather(indexes)).toBigInteger());
+  }
+
+  @Test
+  void generatorTableMatches() {
+    PointArray generators = Oracle.toPoints(drawSmallValues(random, 3000, 200));
+    GeneratorTable table = new GeneratorTable(generators);
+    for (List<BigInteger> values :
+        List.of(
+            drawValues(random, 3000, 256),
+            Oracle.listBoundaryValues(),
+            generateValues(100, _ -> BigInteger.ZERO),
+            generateValues(2000, _ -> BigInteger.ONE.shiftLeft(15)))) {
+      ScalarArray scalars = Oracle.toScalars(values);
+      assertThat(table.sumProducts(scalars))
+          .isEqualTo(
+              MultiScalarMultiplication.compute(generators.slice(0, scalars.size()), scalars));
+    }
   }
 
   @Test

@@ -40,6 +40,47 @@ class ScalarArrayTest extends MultiThreadedTestBase {
   }
 
   @ParameterizedTest
+  @ValueSource(ints = {1, 2, 37, 17_000})
+  void powersIntegersAndCombinationsMatchBigInteger(int size) {
+    BigInteger base = new BigInteger(255, random);
+    int[] integers = random.ints(size / 2 + 1, 0, Integer.MAX_VALUE).toArray();
+    List<BigInteger> expected = new ArrayList<>(List.of(BigInteger.ONE));
+    while (expected.size() < size) {
+      expected.add(expected.getLast().multiply(base).mod(ORDER));
+    }
+    ScalarArray powers = ScalarArray.ofPowers(Scalar.fromBigInteger(base), size);
+    ScalarArray shorter = ScalarArray.ofIntegers(integers, 1, integers.length);
+
+    assertValues(powers, size, expected::get);
+    assertValues(
+        ScalarArray.combine(List.of(Scalar.of(-3), Scalar.ONE), List.of(shorter, powers)),
+        size,
+        i -> expected.get(i).subtract(BigInteger.valueOf(i < size / 2 ? 3L * integers[i + 1] : 0)));
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 33, 2500})
+  void diagonalSumsMatchInnerProducts(int size) {
+    List<ScalarArray> rows = new ArrayList<>();
+    for (int row = 0; row < 7; row++) {
+      rows.add(Oracle.toScalars(Oracle.drawValues(random, size, 256)));
+    }
+    List<ScalarArray> left = rows.subList(0, 3);
+    List<ScalarArray> right = rows.subList(3, 6);
+    ScalarArray weights = rows.getLast();
+    ScalarArray expected = ScalarArray.allocate(5);
+    for (int i = 0; i < 3; i++) {
+      for (int j = 0; j < 3; j++) {
+        Scalar term = left.get(i).multiply(weights).innerProduct(right.get(j));
+        expected.set(2 + i - j, expected.get(2 + i - j).add(term));
+      }
+    }
+
+    assertThat(DiagonalSums.computeSums(left, right, weights).toList())
+        .isEqualTo(expected.toList());
+  }
+
+  @ParameterizedTest
   @ValueSource(ints = {0, 1, 31, 32, 100, 993, 41_003})
   void foldsAndPrefixProductsMatchBigInteger(int size) {
     List<BigInteger> addends = Oracle.drawValues(random, size, 256);

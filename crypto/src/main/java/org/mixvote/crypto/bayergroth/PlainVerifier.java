@@ -31,7 +31,7 @@ public final class PlainVerifier {
   }
 
   /** {@code sum (s_i·w'_i - v·U·x^i·w_i) = S}. */
-  private static void verifyListSum(
+  static void verifyListSum(
       CascadeParameters parameters, ListEquation equation, ListHandle input, ListHandle output) {
     ProofDimensions dimensions = parameters.dimensions();
     Ciphertext inputSum =

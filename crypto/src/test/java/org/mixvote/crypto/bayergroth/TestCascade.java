@@ -31,6 +31,17 @@ record TestCascade(CascadeParameters parameters) {
             roundLimit));
   }
 
+  /** Returns parameters that each differ from those of {@link #create} in one value. */
+  static List<CascadeParameters> listVariants(int ballotCount, int roundLimit) {
+    CascadeParameters base = create(ballotCount, roundLimit).parameters();
+    return List.of(
+        CascadeParameters.create(
+            new CommitmentKey(Hash.compute()), base.electionKey(), ballotCount, roundLimit),
+        CascadeParameters.create(base.commitmentKey(), Point.GENERATOR, ballotCount, roundLimit),
+        create(ballotCount + 1, roundLimit).parameters(),
+        create(ballotCount, roundLimit + 1).parameters());
+  }
+
   /** Step 1 is by a replica, and the others are by mixers. */
   static int getRole(int stepIndex) {
     return stepIndex == 1 ? 1 : 0;

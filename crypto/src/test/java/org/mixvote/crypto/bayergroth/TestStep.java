@@ -42,6 +42,19 @@ record TestStep(StepStatement statement, byte[] input, byte[] output, byte[] pro
     return ListHandle.decodeOnDemand(RecordSource.wrap(Point.BYTE_COUNT, list));
   }
 
+  /** Appends the range of every read of records to {@code reads}. */
+  static ListHandle openRecordedList(byte[] list, List<IndexRange> reads) {
+    RecordSource source = RecordSource.wrap(Point.BYTE_COUNT, list);
+    return ListHandle.decodeOnDemand(
+        RecordSource.of(
+            Point.BYTE_COUNT,
+            source.getRecordCount(),
+            range -> {
+              reads.add(range);
+              return source.readRecords(range.from(), range.size());
+            }));
+  }
+
   /** Returns the name of the check that {@code verification} fails, or {@link #VALID}. */
   static String findFailedCheck(Runnable verification) {
     try {
@@ -78,6 +91,28 @@ record TestStep(StepStatement statement, byte[] input, byte[] output, byte[] pro
 
   ProofFields decodeFields() {
     return ProofFields.decode(statement, openProof());
+  }
+
+  List<Opening> listOpenings() {
+    return CommitmentEquations.listOpenings(statement.parameters(), decodeFields());
+  }
+
+  List<ShuffleCheck> listFalseOpenings() {
+    CommitmentKey key = statement.parameters().commitmentKey();
+    return listOpenings().stream()
+        .filter(opening -> !findFailedCheck(() -> opening.verify(key)).equals(VALID))
+        .map(Opening::check)
+        .toList();
+  }
+
+  boolean isListSumTrue() {
+    CascadeParameters parameters = statement.parameters();
+    ListEquation equation = ListEquation.derive(parameters, decodeFields());
+    return findFailedCheck(
+            () ->
+                PlainVerifier.verifyListSum(
+                    parameters, equation, openList(input), openList(output)))
+        .equals(VALID);
   }
 
   VerificationRun appendTo(VerificationRun run) {
