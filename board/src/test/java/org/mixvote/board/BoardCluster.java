@@ -1,9 +1,7 @@
 package org.mixvote.board;
 
 import java.io.IOException;
-import java.net.InetAddress;
 import java.net.InetSocketAddress;
-import java.net.ServerSocket;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Clock;
@@ -26,12 +24,14 @@ import org.mixvote.board.storage.RocksBoardStore;
 import org.mixvote.board.storage.StoreOwner;
 import org.mixvote.board.testing.ReplicaKeys;
 import org.mixvote.board.testing.WriteOnceStateMachine;
+import org.mixvote.common.PortAllocator;
 import org.mixvote.tlog.LogIdentity;
 import org.mixvote.tlog.ReplicaSignature;
 import org.mixvote.transport.Futures;
 
 /** Boards in this process, on loopback sockets and real disks. */
 final class BoardCluster implements AutoCloseable {
+  private static final PortAllocator PORTS = new PortAllocator();
   private static final BoardTimeouts TIMEOUTS = new BoardTimeouts(500, 4000, 30_000, 200);
 
   private final Path rootDirectory;
@@ -43,16 +43,9 @@ final class BoardCluster implements AutoCloseable {
   BoardCluster(Path rootDirectory, int replicaCount) throws IOException {
     this.rootDirectory = rootDirectory;
     this.keys = new ReplicaKeys(replicaCount, "cluster");
-    List<ServerSocket> reservations = new ArrayList<>();
     for (int index = 0; index < replicaCount; index++) {
       Board.initialize(getDirectory(index), getIdentity(), index);
-      reservations.add(new ServerSocket(0, 1, InetAddress.getLoopbackAddress()));
-    }
-    for (ServerSocket reservation : reservations) {
-      addresses.add(
-          InetSocketAddress.createUnresolved(
-              reservation.getInetAddress().getHostAddress(), reservation.getLocalPort()));
-      reservation.close();
+      addresses.add(InetSocketAddress.createUnresolved(PortAllocator.HOST, PORTS.allocatePort()));
     }
   }
 

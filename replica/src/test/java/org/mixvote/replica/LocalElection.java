@@ -5,8 +5,6 @@ import static org.assertj.core.api.Assertions.fail;
 
 import io.vertx.core.Vertx;
 import java.io.IOException;
-import java.net.InetAddress;
-import java.net.ServerSocket;
 import java.net.URI;
 import java.nio.file.Path;
 import java.time.Clock;
@@ -18,13 +16,12 @@ import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Optional;
-import java.util.Set;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ConcurrentHashMap;
 import org.mixvote.client.voting.BallotReceipt;
 import org.mixvote.client.voting.CastOutcome;
 import org.mixvote.client.voting.VoterClient;
 import org.mixvote.client.voting.VoterSession;
+import org.mixvote.common.PortAllocator;
 import org.mixvote.crypto.ballot.Ballot;
 import org.mixvote.crypto.ballot.BallotDraft;
 import org.mixvote.election.participant.Address;
@@ -46,7 +43,7 @@ import org.mixvote.trustee.node.ResourceStack;
 /** A rehearsal with one mixer whose nodes run in the test's process, on loopback. */
 final class LocalElection implements AutoCloseable {
   static final Duration TIMEOUT = Duration.ofMinutes(2);
-  private static final Set<Integer> allocatedPorts = ConcurrentHashMap.newKeySet();
+  private static final PortAllocator PORTS = new PortAllocator();
 
   private final ResourceStack resources = new ResourceStack();
   private final Vertx vertx = VertxFactory.createVertx(1);
@@ -216,14 +213,8 @@ final class LocalElection implements AutoCloseable {
   /** Never returns a port twice, because its node may not have bound it yet, or may restart. */
   static List<Address> findFreeAddresses(int count) throws IOException {
     List<Address> freeAddresses = new ArrayList<>();
-    try (ResourceStack sockets = new ResourceStack()) {
-      while (freeAddresses.size() < count) {
-        ServerSocket socket = new ServerSocket(0, 1, InetAddress.getLoopbackAddress());
-        sockets.addResource(socket);
-        if (allocatedPorts.add(socket.getLocalPort())) {
-          freeAddresses.add(new Address("127.0.0.1", socket.getLocalPort()));
-        }
-      }
+    while (freeAddresses.size() < count) {
+      freeAddresses.add(new Address(PortAllocator.HOST, PORTS.allocatePort()));
     }
     return freeAddresses;
   }

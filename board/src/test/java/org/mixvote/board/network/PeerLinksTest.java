@@ -8,9 +8,7 @@ import io.vertx.core.net.NetClient;
 import io.vertx.core.net.NetClientOptions;
 import io.vertx.core.net.NetSocket;
 import java.io.IOException;
-import java.net.InetAddress;
 import java.net.InetSocketAddress;
-import java.net.ServerSocket;
 import java.time.Duration;
 import java.util.Collections;
 import java.util.concurrent.BlockingQueue;
@@ -29,11 +27,13 @@ import org.mixvote.board.message.Message;
 import org.mixvote.board.state.BoardTimeouts;
 import org.mixvote.board.state.Entry;
 import org.mixvote.board.testing.ReplicaKeys;
+import org.mixvote.common.PortAllocator;
 import org.mixvote.transport.NodeTls;
 import org.mixvote.transport.VertxFactory;
 
 /** The links of replica 0, with the test as replica 1. */
 class PeerLinksTest implements PeerListener {
+  private static final PortAllocator PORTS = new PortAllocator();
   private static final int TIMEOUT_SECONDS = 30;
   private static final ReplicaKeys KEYS = new ReplicaKeys(4, "links");
   private static final BoardTimeouts TIMEOUTS = new BoardTimeouts(500, 3_600_000, 5000, 1000);
@@ -72,10 +72,7 @@ class PeerLinksTest implements PeerListener {
 
   @BeforeEach
   void startLinks() throws IOException {
-    try (ServerSocket socket = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
-      address =
-          new InetSocketAddress(socket.getInetAddress().getHostAddress(), socket.getLocalPort());
-    }
+    address = new InetSocketAddress(PortAllocator.HOST, PORTS.allocatePort());
     links.start(KEYS.getKey(0), address, _ -> address);
   }
 

@@ -4,8 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.vertx.core.Vertx;
 import java.io.IOException;
-import java.net.InetAddress;
-import java.net.ServerSocket;
 import java.net.URI;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -15,6 +13,7 @@ import java.util.List;
 import java.util.function.BooleanSupplier;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.mixvote.common.PortAllocator;
 import org.mixvote.election.manifest.CascadeSettings;
 import org.mixvote.election.manifest.Committee;
 import org.mixvote.election.manifest.Manifest;
@@ -34,6 +33,7 @@ import org.mixvote.trustee.mixer.MixerConfiguration;
 import org.mixvote.trustee.node.TrusteeNode;
 
 class MixerExtensionsTest {
+  private static final PortAllocator PORTS = new PortAllocator();
   private static final List<TrusteeId> MIXERS = Committee.ofMixers(4).getMembers();
   private static final TrusteeId SLOW_MIXER = MIXERS.getLast();
   private static final long GRACE_MS = Timeouts.DEFAULT.graceMs();
@@ -421,8 +421,6 @@ class MixerExtensionsTest {
   }
 
   private static Address allocateAddress() throws IOException {
-    try (ServerSocket socket = new ServerSocket(0, 0, InetAddress.getLoopbackAddress())) {
-      return new Address("127.0.0.1", socket.getLocalPort());
-    }
+    return new Address(PortAllocator.HOST, PORTS.allocatePort());
   }
 }

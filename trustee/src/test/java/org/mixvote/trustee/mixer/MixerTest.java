@@ -16,6 +16,7 @@ import java.util.List;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.mixvote.common.PortAllocator;
 import org.mixvote.election.json.Json;
 import org.mixvote.election.manifest.Manifest;
 import org.mixvote.election.participant.Address;
@@ -36,6 +37,7 @@ import org.mixvote.trustee.TrusteeStatus;
 import org.mixvote.trustee.storage.TrusteeDirectory;
 
 class MixerTest {
+  private static final PortAllocator PORTS = new PortAllocator();
   private static final Duration TIMEOUT = Duration.ofSeconds(60);
 
   private final TestElection election = new TestElection(1, 1, 10);
@@ -99,10 +101,9 @@ class MixerTest {
   }
 
   private static MixerAddresses allocateAddresses() throws IOException {
-    try (ServerSocket node = openSocket();
-        ServerSocket admin = openSocket()) {
-      return new MixerAddresses(getAddress(node), getAddress(admin));
-    }
+    return new MixerAddresses(
+        new Address(PortAllocator.HOST, PORTS.allocatePort()),
+        new Address(PortAllocator.HOST, PORTS.allocatePort()));
   }
 
   private static ServerSocket openSocket() throws IOException {
