@@ -8,6 +8,7 @@ import io.vertx.core.net.NetClient;
 import io.vertx.core.net.NetClientOptions;
 import io.vertx.core.net.NetSocket;
 import java.io.IOException;
+import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.time.Duration;
 import java.util.Collections;
@@ -72,7 +73,8 @@ class PeerLinksTest implements PeerListener {
 
   @BeforeEach
   void startLinks() throws IOException {
-    address = new InetSocketAddress(PortAllocator.HOST, PORTS.allocatePort());
+    address =
+        new InetSocketAddress(InetAddress.ofLiteral(PortAllocator.HOST), PORTS.allocatePort());
     links.start(KEYS.getKey(0), address, _ -> address);
   }
 
