@@ -197,7 +197,7 @@ final class VectorValues {
             .writeHash(claim.entry().entryHash())
             .toHash();
     PointArray firstPoints =
-        verifier.verifySealedList(snapshot).slice(snapshot.getShards().getFirst()).first();
+        verifier.verifySealedList(snapshot).readRange(snapshot.getShards().getFirst()).first();
     addValue("sealed list hash", snapshot.getSealedListHash().orElseThrow().toBytes());
     addValue("shard 0 plaintexts: seed", seed.toBytes());
     addValue(

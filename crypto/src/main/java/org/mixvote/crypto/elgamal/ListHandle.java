@@ -37,6 +37,18 @@ public interface ListHandle {
         readPoints(Component.FIRST, range), readPoints(Component.SECOND, range));
   }
 
+  /** Returns the whole list in memory: 128 bytes for each ciphertext. */
+  default CiphertextList readAll() {
+    return readRange(new IndexRange(0, size()));
+  }
+
+  /** Reads every segment, so that it throws if the list is malformed. */
+  default void requireWellFormed() {
+    for (Component component : Component.values()) {
+      IndexRange.splitIntoBatches(size()).forEach(range -> readPoints(component, range));
+    }
+  }
+
   /** Returns a view that encodes {@link RecordLayout#CIPHERTEXT_LIST} records on demand. */
   default RecordSource toRecords() {
     return RecordSource.of(

@@ -14,6 +14,7 @@ import java.util.stream.Stream;
 import org.mixvote.common.Hash;
 import org.mixvote.common.VerificationException;
 import org.mixvote.crypto.elgamal.CiphertextList;
+import org.mixvote.crypto.elgamal.ListHandle;
 import org.mixvote.crypto.shuffle.BatchVerifier;
 import org.mixvote.crypto.shuffle.ShuffleTranscript;
 import org.mixvote.election.entry.CommitmentMessage;
@@ -35,7 +36,7 @@ public final class BatchChecker implements CascadeChecker {
   private final Map<Hash, Optional<VerificationException>> shuffleDefects = new HashMap<>();
 
   /** The newest batched output, which is the next batch's input or the sealed list. */
-  private Map<Hash, CiphertextList> retainedList = Map.of();
+  private Map<Hash, ListHandle> retainedList = Map.of();
 
   /**
    * {@code validEntryHashes} are the entries of this same log that this node has verified earlier.
@@ -119,7 +120,7 @@ public final class BatchChecker implements CascadeChecker {
   }
 
   @Override
-  public CiphertextList getList(ElectionSnapshot snapshot, Hash listHash) {
+  public ListHandle getList(ElectionSnapshot snapshot, Hash listHash) {
     return Objects.requireNonNullElseGet(
         retainedList.get(listHash), () -> verifier.getList(snapshot, listHash));
   }
@@ -139,11 +140,12 @@ public final class BatchChecker implements CascadeChecker {
       ElectionSnapshot snapshot,
       List<Logged<CommitmentMessage>> batchCommitments,
       List<Logged<ShuffleMessage>> batchShuffles) {
-    BatchVerifier batch = new BatchVerifier(verifier.getSession());
+    TereliusWikstromVerifier proofVerifier = verifier.getTereliusWikstromVerifier();
+    BatchVerifier batch = new BatchVerifier(proofVerifier.getSession());
     List<Hash> entryHashes = new ArrayList<>();
     for (Logged<CommitmentMessage> entry : batchCommitments) {
       batch.addCommitment(
-          verifier.openCommitment(snapshot, entry.author()),
+          proofVerifier.openCommitment(snapshot, entry.author()),
           AuthorContexts.computeContext(snapshot.manifest(), entry.author()));
       entryHashes.add(entry.entryHash());
     }
@@ -151,8 +153,8 @@ public final class BatchChecker implements CascadeChecker {
       Hash commitmentHash =
           snapshot.findCommitment(entry.author()).orElseThrow().entry().entryHash();
       ShuffleTranscript transcript =
-          verifier.openShuffle(
-              snapshot, entry.author(), getList(snapshot, entry.message().inputHash()));
+          proofVerifier.openShuffle(
+              snapshot, entry.author(), getList(snapshot, entry.message().inputHash()).readAll());
       CiphertextList output =
           validEntryHashes.contains(commitmentHash)
               ? batch.addShuffleOfVerifiedCommitment(transcript)

@@ -3,7 +3,7 @@ package org.mixvote.election.verification;
 import java.util.Optional;
 import org.mixvote.common.Hash;
 import org.mixvote.common.VerificationException;
-import org.mixvote.crypto.elgamal.CiphertextList;
+import org.mixvote.crypto.elgamal.ListHandle;
 import org.mixvote.election.entry.Logged;
 import org.mixvote.election.entry.ShuffleMessage;
 import org.mixvote.election.participant.TrusteeId;
@@ -26,6 +26,9 @@ public interface CascadeChecker {
   Optional<VerificationException> checkVoidedShuffle(
       ElectionSnapshot snapshot, Logged<ShuffleMessage> shuffle);
 
-  /** Returns the cascade's input or a logged output, decoded but not necessarily verified. */
-  CiphertextList getList(ElectionSnapshot snapshot, Hash listHash);
+  /**
+   * Returns the cascade's input or a logged output, unverified. If it is malformed, this method or
+   * a read of the result throws.
+   */
+  ListHandle getList(ElectionSnapshot snapshot, Hash listHash);
 }

@@ -21,6 +21,7 @@ import org.mixvote.crypto.decryption.AuthoredShare;
 import org.mixvote.crypto.decryption.ProvenShare;
 import org.mixvote.crypto.decryption.ThresholdDecryption;
 import org.mixvote.crypto.elgamal.CiphertextList;
+import org.mixvote.crypto.elgamal.ListHandle;
 import org.mixvote.crypto.records.RecordCodec;
 import org.mixvote.crypto.records.RecordSource;
 import org.mixvote.election.entry.AccusationMessage;
@@ -49,10 +50,9 @@ public final class DecryptionVerifier {
   private final List<CiphertextList> shards;
 
   /** Creates a verifier for the result of {@link TranscriptVerifier#verifySealedList}. */
-  public DecryptionVerifier(
-      ElectionSnapshot snapshot, BlobReader blobs, CiphertextList sealedList) {
+  public DecryptionVerifier(ElectionSnapshot snapshot, BlobReader blobs, ListHandle sealedList) {
     this.blobs = blobs;
-    this.shards = snapshot.getShards().stream().map(sealedList::slice).toList();
+    this.shards = snapshot.getShards().stream().map(sealedList::readRange).toList();
   }
 
   /** Section "Plaintexts and aggregate shares": the weights {@code t} and the sum {@code F}. */

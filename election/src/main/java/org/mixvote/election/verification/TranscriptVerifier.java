@@ -7,7 +7,7 @@ import java.util.Optional;
 import java.util.stream.Stream;
 import org.mixvote.common.Hash;
 import org.mixvote.common.VerificationException;
-import org.mixvote.crypto.elgamal.CiphertextList;
+import org.mixvote.crypto.elgamal.ListHandle;
 import org.mixvote.crypto.records.IndexRange;
 import org.mixvote.crypto.records.RecordSource;
 import org.mixvote.election.entry.ShuffleMessage;
@@ -94,7 +94,7 @@ public final class TranscriptVerifier {
    * Returns the only list that may be decrypted, after {@link #verifyChain} and {@link
    * #verifyVerdicts}.
    */
-  public CiphertextList verifySealedList(ElectionSnapshot snapshot) {
+  public ListHandle verifySealedList(ElectionSnapshot snapshot) {
     verifyChain(snapshot);
     verifyVerdicts(snapshot);
     return cascadeChecker.getList(snapshot, snapshot.getSealedListHash().orElseThrow());
@@ -174,7 +174,10 @@ public final class TranscriptVerifier {
             ? Optional.empty()
             : Defects.findDefect(
                 CascadeVerifier.SHUFFLE_ENCODING_CHECK,
-                () -> cascadeChecker.getList(snapshot, review.getMessage().inputHash()));
+                () ->
+                    cascadeChecker
+                        .getList(snapshot, review.getMessage().inputHash())
+                        .requireWellFormed());
     return inputDefect.isPresent()
         ? new ReviewFinding(review, inputDefect)
             .listMisconduct()
@@ -185,7 +188,7 @@ public final class TranscriptVerifier {
 
   private DecryptionVerifier.Report checkDecryption(ElectionSnapshot snapshot) {
     verifyChain(snapshot);
-    CiphertextList sealedList =
+    ListHandle sealedList =
         cascadeChecker.getList(snapshot, snapshot.getSealedListHash().orElseThrow());
     return new DecryptionVerifier(snapshot, blobs, sealedList).checkEntries(snapshot);
   }

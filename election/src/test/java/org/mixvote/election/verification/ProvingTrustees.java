@@ -10,6 +10,9 @@ import java.util.function.Function;
 import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 import org.mixvote.common.Hash;
+import org.mixvote.crypto.bayergroth.CascadeParameters;
+import org.mixvote.crypto.bayergroth.Shuffler;
+import org.mixvote.crypto.bayergroth.StepProver;
 import org.mixvote.crypto.decryption.AggregateShare;
 import org.mixvote.crypto.decryption.AuthoredShare;
 import org.mixvote.crypto.decryption.ThresholdDecryption;
@@ -25,6 +28,7 @@ import org.mixvote.election.entry.AccusationMessage;
 import org.mixvote.election.entry.AggregateShareMessage;
 import org.mixvote.election.entry.CommitmentMessage;
 import org.mixvote.election.entry.DecryptionShareMessage;
+import org.mixvote.election.entry.InlineProof;
 import org.mixvote.election.entry.PlaintextsMessage;
 import org.mixvote.election.entry.ReadyMessage;
 import org.mixvote.election.entry.ResultMessage;
@@ -37,6 +41,7 @@ import org.mixvote.election.state.ElectionSnapshot;
 import org.mixvote.election.state.cascade.Lease;
 import org.mixvote.election.state.count.PlaintextClaim;
 import org.mixvote.election.testing.ElectionDriver;
+import org.mixvote.election.testing.PlaceholderMessages;
 import org.mixvote.election.testing.TestElection;
 import org.mixvote.math.PointArray;
 import org.mixvote.math.Scalar;
@@ -85,9 +90,13 @@ public final class ProvingTrustees implements BlobReader {
     driver.decideReview(driver.getSnapshot().findCommitment(author).orElseThrow(), isAccepted);
   }
 
-  /** Posts the author's commitment and keep list, after close. */
+  /** Posts the author's {@code Ready} after close, with any commitment and keep list it needs. */
   public void acquireLease(TrusteeId author) {
-    acquireLease(author, createKeepList(author));
+    if (manifest.getShuffleScheme().hasCommitments()) {
+      acquireLease(author, createKeepList(author));
+    } else {
+      driver.postReady(author);
+    }
   }
 
   public RecordSource createKeepList(TrusteeId author) {
@@ -104,10 +113,14 @@ public final class ProvingTrustees implements BlobReader {
   public ShuffleMessage createShuffle(UnaryOperator<CiphertextList> substitution) {
     Lease lease = driver.getLease();
     ElectionSnapshot snapshot = driver.getSnapshot();
+    CiphertextList input =
+        substitution.apply(verifier.getList(snapshot, lease.inputHash()).readAll());
+    if (verifier.getProofVerifier() instanceof BayerGrothVerifier bayerGroth) {
+      return proveShuffle(bayerGroth.createParameters(snapshot), lease, input);
+    }
     ShuffleProver prover = createProver(lease.holder());
     ShuffleFactors factors =
         prover.precomputeFactors(snapshot.getElectionKey().orElseThrow(), lease.generation());
-    CiphertextList input = substitution.apply(verifier.getList(snapshot, lease.inputHash()));
     ProvenShuffle proven = prover.shuffle(factors, input).prove();
     return new ShuffleMessage(
         lease.attempt(),
@@ -115,6 +128,27 @@ public final class ProvingTrustees implements BlobReader {
         storeRecords(proven.output()),
         storeRecords(proven.reply()),
         proven.proof());
+  }
+
+  private ShuffleMessage proveShuffle(
+      CascadeParameters parameters, Lease lease, CiphertextList input) {
+    Hash salt =
+        PlaceholderMessages.hashName(
+            "salt of lease " + lease.number() + " for " + input.toRecords().computeContentHash());
+    StepProver prover =
+        Shuffler.prepare(
+                parameters,
+                election.getKey(lease.holder()).getSeed(),
+                AuthorContexts.computeContext(manifest, lease.holder()),
+                lease.inputHash())
+            .prepareProver(salt);
+    StoredBlob output = storeRecords(prover.shuffle(input).toRecords());
+    return new ShuffleMessage(
+        lease.attempt(),
+        lease.inputHash(),
+        output,
+        storeRecords(prover.prove(output.reference().id())),
+        new InlineProof.BayerGroth(salt));
   }
 
   public void decideShuffle(ShuffleMessage message, boolean isAccepted) {
@@ -133,7 +167,7 @@ public final class ProvingTrustees implements BlobReader {
   /** Posts a share of the list {@code decryptedListHash} as one of the sealed list. */
   public void postShare(TrusteeId author, Hash decryptedListHash) {
     ElectionSnapshot snapshot = driver.getSnapshot();
-    CiphertextList list = verifier.getList(snapshot, decryptedListHash);
+    CiphertextList list = verifier.getList(snapshot, decryptedListHash).readAll();
     Scalar keyShare = recoverKeyShare(author);
     List<ShareShard> shards =
         snapshot.getShards().stream()
@@ -239,7 +273,8 @@ public final class ProvingTrustees implements BlobReader {
   }
 
   private ShuffleProver createProver(TrusteeId author) {
-    return new ShuffleProver(verifier.getSession(), election.getKey(author).getSeed());
+    return new ShuffleProver(
+        verifier.getTereliusWikstromVerifier().getSession(), election.getKey(author).getSeed());
   }
 
   /** Skips the verification of the cascade, so that tests can decrypt a false one. */

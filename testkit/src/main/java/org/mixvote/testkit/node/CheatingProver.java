@@ -158,7 +158,9 @@ final class CheatingProver extends ForwardingProver {
             .findFirst()
             .orElseThrow();
     CiphertextList input =
-        new CascadeVerifier(context.getManifest(), blobs).getList(snapshot, lease.inputHash());
+        new CascadeVerifier(context.getManifest(), blobs)
+            .getList(snapshot, lease.inputHash())
+            .readAll();
     int generation = SECOND_SHUFFLE_GENERATION_OFFSET + lease.generation();
     ShuffleFactors factors = precomputeFactors(snapshot.getElectionKey().orElseThrow(), generation);
     return new RecordingProver(delegate, context).shuffleList(factors, input).prover().get();

@@ -51,7 +51,8 @@ public final class CascadePipeline implements CascadeChecker {
     PointCache cache = cacheDirectory.<PointCache>map(DiskPointCache::new).orElse(PointCache.NONE);
     this.blobs = blobs;
     this.plainVerifier = new CascadeVerifier(manifest, blobs, cache);
-    this.commitments = new CommitmentCache(manifest, plainVerifier, cache);
+    this.commitments =
+        new CommitmentCache(manifest, plainVerifier.getTereliusWikstromVerifier(), cache);
     this.steps = new StepTable(blobs);
     this.stepVerifier =
         new StepVerifier(plainVerifier, commitments, steps, new ValidShuffleCache(cacheDirectory));
@@ -59,7 +60,7 @@ public final class CascadePipeline implements CascadeChecker {
 
   /** Returns the session, so that this node's prover shares its generators. */
   public ShuffleSession getShuffleSession() {
-    return plainVerifier.getSession();
+    return plainVerifier.getTereliusWikstromVerifier().getSession();
   }
 
   /** Lets running work be cancelled or deferred according to {@code snapshot}. Does not block. */
@@ -162,7 +163,9 @@ public final class CascadePipeline implements CascadeChecker {
   public CiphertextList verifySealedList(ElectionSnapshot snapshot) {
     verifyOrDeferShuffles(
         snapshot, snapshot.cascade().orElseThrow().getShuffles().getLast().getAuthor());
-    return new TranscriptVerifier(snapshot.manifest(), blobs, this).verifySealedList(snapshot);
+    return new TranscriptVerifier(snapshot.manifest(), blobs, this)
+        .verifySealedList(snapshot)
+        .readAll();
   }
 
   /** Returns the checker of the entries that follow the seal, after {@link #verifySealedList}. */

@@ -11,8 +11,8 @@ import org.mixvote.election.manifest.Manifest;
 import org.mixvote.election.participant.TrusteeId;
 import org.mixvote.election.state.ElectionSnapshot;
 import org.mixvote.election.verification.AuthorContexts;
-import org.mixvote.election.verification.CascadeVerifier;
 import org.mixvote.election.verification.Defects;
+import org.mixvote.election.verification.TereliusWikstromVerifier;
 import org.mixvote.math.PointArray;
 
 /** Verifies each permutation commitment once, and supplies it again for its author's shuffle. */
@@ -20,7 +20,7 @@ final class CommitmentCache {
   /** The points of recently used commitments that stay in memory: 32 MiB, or one commitment. */
   private static final int RETAINED_POINT_COUNT = 1 << 19;
 
-  private final CascadeVerifier verifier;
+  private final TereliusWikstromVerifier verifier;
   private final PointCache diskCache;
   private final Memo<Hash, Optional<VerificationException>> defectsByEntryHash;
   private final Memo<Hash, PointArray> commitments;
@@ -30,7 +30,7 @@ final class CommitmentCache {
   private final Memo<TrusteeId, PointArray> shrunkCommitments =
       new Memo<>(StepTable.MAXIMUM_DECODED_STEP_COUNT + 1);
 
-  CommitmentCache(Manifest manifest, CascadeVerifier verifier, PointCache diskCache) {
+  CommitmentCache(Manifest manifest, TereliusWikstromVerifier verifier, PointCache diskCache) {
     this.verifier = verifier;
     this.diskCache = diskCache;
     this.defectsByEntryHash = new Memo<>(manifest.getTrustees().size());
@@ -43,7 +43,7 @@ final class CommitmentCache {
         () -> loadPoints(snapshot, author, () -> verifier.verifyCommitment(snapshot, author));
     return defectsByEntryHash.getOrCompute(
         getEntryHash(snapshot, author),
-        () -> Defects.findDefect(CascadeVerifier.COMMITMENT_ENCODING_CHECK, verification));
+        () -> Defects.findDefect(TereliusWikstromVerifier.COMMITMENT_ENCODING_CHECK, verification));
   }
 
   /** Returns the kept entries of {@code u}, or throws the defect of the commitment or keep list. */

@@ -51,7 +51,7 @@ final class StepVerifier {
       StepTable steps,
       ValidShuffleCache validShuffles) {
     this.plainVerifier = plainVerifier;
-    this.session = plainVerifier.getSession();
+    this.session = plainVerifier.getTereliusWikstromVerifier().getSession();
     this.commitments = commitments;
     this.steps = steps;
     this.validShuffles = validShuffles;
