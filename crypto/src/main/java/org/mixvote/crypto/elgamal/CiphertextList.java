@@ -53,6 +53,11 @@ public record CiphertextList(PointArray first, PointArray second) implements Lis
     return range.slice(component == Component.FIRST ? first : second);
   }
 
+  @Override
+  public CiphertextList readAll() {
+    return this;
+  }
+
   /** Returns the sum of {@code scalars[i]} times ciphertext i, in time that depends on them. */
   public Ciphertext sumProducts(ScalarArray scalars) {
     List<Point> sums = MultiScalarMultiplication.computeAll(List.of(first, second), scalars);

@@ -1,5 +1,6 @@
 package org.mixvote.election.manifest;
 
+import org.mixvote.crypto.bayergroth.ProofDimensions;
 import org.mixvote.crypto.records.RecordLayout;
 import org.mixvote.election.json.Constraints;
 
@@ -49,7 +50,7 @@ public sealed interface ShuffleScheme {
   record BayerGroth(int roundLimit) implements ShuffleScheme {
     public static final String NAME = "bayer-groth";
     public static final int DEFAULT_ROUND_LIMIT = 1;
-    public static final int MAXIMUM_ROUND_LIMIT = 6;
+    public static final int MAXIMUM_ROUND_LIMIT = ProofDimensions.MAXIMUM_ROUND_LIMIT;
 
     public BayerGroth {
       Constraints.requireRange("round_limit", roundLimit, 0, MAXIMUM_ROUND_LIMIT);
@@ -67,18 +68,7 @@ public sealed interface ShuffleScheme {
 
     @Override
     public int getReplyRecordCount(int ballotCount) {
-      int m = 1;
-      while (m < 64 && m * m < ballotCount) {
-        m *= 2;
-      }
-      long n = Math.max(2, Math.ceilDiv(ballotCount, m));
-      int r = Math.min(roundLimit, Integer.numberOfTrailingZeros(m));
-      int l = m >> r;
-      long byteCount =
-          m == 1
-              ? 297 + 32 * (3 * n + 4)
-              : 33L * (5 * m + 6 * r + l + 7) + 32 * ((4 + l) * n + l + 6);
-      return Math.toIntExact(Math.ceilDiv(byteCount, 32));
+      return ProofDimensions.derive(ballotCount, roundLimit).getRecordCount();
     }
   }
 }
