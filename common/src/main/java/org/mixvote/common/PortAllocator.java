@@ -6,9 +6,9 @@ import java.net.InetAddress;
 import java.net.ServerSocket;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.security.SecureRandom;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.concurrent.ThreadLocalRandom;
 
 /**
  * Allocates loopback ports for servers that bind them later, or again after a restart.
@@ -69,7 +69,7 @@ public final class PortAllocator implements AutoCloseable {
 
   private static ServerSocket reserveBlock() throws IOException {
     int blockCount = countBlocks(readFirstEphemeralPort());
-    int firstBlockIndex = ThreadLocalRandom.current().nextInt(blockCount);
+    int firstBlockIndex = new SecureRandom().nextInt(blockCount);
     for (int offset = 0; offset < blockCount; offset++) {
       int blockIndex = (firstBlockIndex + offset) % blockCount;
       try {
