@@ -1,9 +1,13 @@
 package org.mixvote.cli.benchmark;
 
+import java.util.Objects;
 import java.util.concurrent.Callable;
+import org.jspecify.annotations.Nullable;
 import org.mixvote.cli.ExitStatus;
 import org.mixvote.cli.OutputOptions;
 import org.mixvote.cli.UsageException;
+import org.mixvote.crypto.bayergroth.ProofDimensions;
+import org.mixvote.election.manifest.ShuffleScheme;
 import org.mixvote.math.Parallelism;
 import org.mixvote.node.benchmark.BenchmarkRun;
 import org.mixvote.node.benchmark.StepTimer;
@@ -16,18 +20,20 @@ import picocli.CommandLine.Option;
     name = "benchmark",
     description = "Time and check one full mixing step and a decryption share on fresh ballots.")
 public final class BenchmarkCommand implements Callable<Integer> {
-  private static final int MAXIMUM_BALLOT_COUNT = 16_000_000;
+  private static final int MAXIMUM_COMMITTED_BALLOT_COUNT = 16_000_000;
   private static final int MAXIMUM_THREAD_COUNT = 1024;
 
   /** The prover's and the verifier's lists together, with slack for the collector. */
-  private static final long HEAP_BYTES_PER_BALLOT = 1400;
+  private static final long HEAP_BYTES_PER_BALLOT = 950;
+
+  private static final long HEAP_BYTES_PER_COMMITTED_BALLOT = 1400;
 
   private static final int SMALL_RUN_BALLOT_COUNT = 20_000;
   private static final int MINIMUM_SMALL_RUN_COUNT = 2;
 
   /**
    * Bounds the last warm-up run, which otherwise has the requested size. A trustee, too, has
-   * compiled its code and grown its heap on the commitments before it mixes.
+   * compiled its code and grown its heap before it mixes.
    */
   private static final int WARM_UP_BALLOTS_PER_THREAD = 200_000;
 
@@ -37,25 +43,66 @@ public final class BenchmarkCommand implements Callable<Integer> {
   @Option(names = "--threads", paramLabel = "T", description = "Threads for arithmetic.")
   int threadCount = Runtime.getRuntime().availableProcessors();
 
+  @Option(
+      names = "--shuffle-proof",
+      paramLabel = "NAME",
+      description = "bayer-groth (the default) or terelius-wikstrom.")
+  String shuffleProof = ShuffleScheme.BayerGroth.NAME;
+
+  @Option(
+      names = "--round-limit",
+      paramLabel = "R",
+      description = "The round_limit of bayer-groth: 0 to 6, by default 1.")
+  @Nullable Integer roundLimit;
+
   @Mixin OutputOptions output;
 
   @Override
   public Integer call() {
-    UsageException.requireRange("--ballots", ballotCount, 1, MAXIMUM_BALLOT_COUNT);
+    ShuffleScheme scheme = selectScheme();
+    UsageException.requireRange(
+        "--ballots",
+        ballotCount,
+        1,
+        scheme.hasCommitments()
+            ? MAXIMUM_COMMITTED_BALLOT_COUNT
+            : ProofDimensions.MAXIMUM_BALLOT_COUNT);
     UsageException.requireRange("--threads", threadCount, 1, MAXIMUM_THREAD_COUNT);
-    requireHeap();
+    requireHeap(scheme);
     Parallelism.setThreadCount(threadCount);
     output.printProgress("Warming up");
     boolean vectorized = Parallelism.warmUpVectorKernels();
-    runWarmUpSteps();
+    runWarmUpSteps(scheme);
     output.printProgress("Mixing, verifying and decrypting " + ballotCount + " ballots");
-    StepTimer timer = BenchmarkRun.measureSteps(ballotCount);
-    BenchmarkReport report = BenchmarkReport.of(ballotCount, threadCount, vectorized, timer);
+    StepTimer timer = BenchmarkRun.measureSteps(scheme, ballotCount);
+    BenchmarkReport report =
+        BenchmarkReport.of(scheme, ballotCount, threadCount, vectorized, timer);
     output.printResult(report, report.toText());
     return ExitStatus.SUCCESS;
   }
 
-  private void runWarmUpSteps() {
+  private ShuffleScheme selectScheme() {
+    if (shuffleProof.equals(ShuffleScheme.BayerGroth.NAME)) {
+      int limit =
+          Objects.requireNonNullElse(roundLimit, ShuffleScheme.BayerGroth.DEFAULT_ROUND_LIMIT);
+      UsageException.requireRange("--round-limit", limit, 0, ProofDimensions.MAXIMUM_ROUND_LIMIT);
+      return new ShuffleScheme.BayerGroth(limit);
+    }
+    if (!shuffleProof.equals(ShuffleScheme.TereliusWikstrom.NAME)) {
+      throw new UsageException(
+          "--shuffle-proof is %s, expected %s or %s"
+              .formatted(
+                  shuffleProof,
+                  ShuffleScheme.BayerGroth.NAME,
+                  ShuffleScheme.TereliusWikstrom.NAME));
+    }
+    if (roundLimit != null) {
+      throw new UsageException("--round-limit does not apply to " + shuffleProof);
+    }
+    return ShuffleScheme.TERELIUS_WIKSTROM;
+  }
+
+  private void runWarmUpSteps(ShuffleScheme scheme) {
     int coreCount = Math.min(threadCount, Runtime.getRuntime().availableProcessors());
     int lastRunSize = Math.min(ballotCount, WARM_UP_BALLOTS_PER_THREAD * coreCount);
     int smallRunCount =
@@ -63,13 +110,15 @@ public final class BenchmarkCommand implements Callable<Integer> {
             MINIMUM_SMALL_RUN_COUNT,
             (WARM_UP_BALLOTS_PER_THREAD - lastRunSize) / SMALL_RUN_BALLOT_COUNT);
     for (int runIndex = 0; runIndex < smallRunCount; runIndex++) {
-      BenchmarkRun.measureSteps(Math.min(ballotCount, SMALL_RUN_BALLOT_COUNT));
+      BenchmarkRun.measureSteps(scheme, Math.min(ballotCount, SMALL_RUN_BALLOT_COUNT));
     }
-    BenchmarkRun.measureSteps(lastRunSize);
+    BenchmarkRun.measureSteps(scheme, lastRunSize);
   }
 
-  private void requireHeap() {
-    long requiredMebibytes = (ballotCount * HEAP_BYTES_PER_BALLOT) >> 20;
+  private void requireHeap(ShuffleScheme scheme) {
+    long bytesPerBallot =
+        scheme.hasCommitments() ? HEAP_BYTES_PER_COMMITTED_BALLOT : HEAP_BYTES_PER_BALLOT;
+    long requiredMebibytes = (ballotCount * bytesPerBallot) >> 20;
     long availableMebibytes = Runtime.getRuntime().maxMemory() >> 20;
     if (requiredMebibytes > availableMebibytes) {
       throw new UsageException(

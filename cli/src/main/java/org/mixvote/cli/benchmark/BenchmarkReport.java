@@ -5,6 +5,7 @@ import java.util.LinkedHashMap;
 import java.util.Locale;
 import java.util.Map;
 import java.util.function.ToLongFunction;
+import org.mixvote.election.manifest.ShuffleScheme;
 import org.mixvote.node.benchmark.Step;
 import org.mixvote.node.benchmark.StepTimer;
 
@@ -15,19 +16,22 @@ import org.mixvote.node.benchmark.StepTimer;
  * @param stepCpuMicrosecondsPerBallot the sum of all steps but the decryption share
  */
 record BenchmarkReport(
+    String shuffleProof,
     int ballotCount,
     int threadCount,
     boolean vectorized,
     Map<String, Double> cpuMicrosecondsPerBallot,
     Map<String, Double> wallMicrosecondsPerBallot,
     double stepCpuMicrosecondsPerBallot) {
-  static BenchmarkReport of(int ballotCount, int threadCount, boolean vectorized, StepTimer timer) {
+  static BenchmarkReport of(
+      ShuffleScheme scheme, int ballotCount, int threadCount, boolean vectorized, StepTimer timer) {
     long stepNanoseconds =
         Arrays.stream(Step.values())
             .filter(step -> step != Step.DECRYPTION_SHARE)
             .mapToLong(timer::getCpuNanoseconds)
             .sum();
     return new BenchmarkReport(
+        scheme.getName(),
         ballotCount,
         threadCount,
         vectorized,
@@ -39,8 +43,8 @@ record BenchmarkReport(
   String toText() {
     StringBuilder text = new StringBuilder();
     text.append(
-        "Microseconds per ballot (ballots: %s, threads: %s, vectorized: %s)%n%-18s %9s %9s%n"
-            .formatted(ballotCount, threadCount, vectorized, "", "CPU", "wall"));
+        "Microseconds per ballot (%s, ballots: %s, threads: %s, vectorized: %s)%n%-18s %9s %9s%n"
+            .formatted(shuffleProof, ballotCount, threadCount, vectorized, "", "CPU", "wall"));
     cpuMicrosecondsPerBallot.forEach(
         (step, cpuTime) -> {
           Double wallTime = wallMicrosecondsPerBallot.get(step);

@@ -1,20 +1,50 @@
 package org.mixvote.cli.benchmark;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import org.junit.jupiter.api.Test;
+import java.util.List;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.MethodSource;
 import org.mixvote.cli.OutputOptions;
+import org.mixvote.cli.UsageException;
+import org.mixvote.election.manifest.ShuffleScheme;
 import org.mixvote.node.benchmark.BenchmarkRun;
 import org.mixvote.node.benchmark.Step;
 import org.mixvote.node.benchmark.StepTimer;
 
 class BenchmarkTest {
-  @Test
-  void checksAndReportsEveryStep() {
-    StepTimer timer = BenchmarkRun.measureSteps(50);
-    BenchmarkReport report = BenchmarkReport.of(50, 1, false, timer);
+  static List<ShuffleScheme> listSchemes() {
+    return List.of(new ShuffleScheme.BayerGroth(1), ShuffleScheme.TERELIUS_WIKSTROM);
+  }
 
-    assertThat(Step.values()).allMatch(step -> timer.getWallNanoseconds(step) > 0);
+  @ParameterizedTest
+  @CsvSource({
+    "neff, , '--shuffle-proof is neff, expected'",
+    "bayer-groth, 7, --round-limit",
+    "terelius-wikstrom, 1, does not apply"
+  })
+  void refusesAnUnknownProofOrRoundLimit(String shuffleProof, Integer roundLimit, String message) {
+    BenchmarkCommand command = new BenchmarkCommand();
+    command.ballotCount = 1;
+    command.shuffleProof = shuffleProof;
+    command.roundLimit = roundLimit;
+
+    assertThatThrownBy(command::call)
+        .isInstanceOf(UsageException.class)
+        .hasMessageContaining(message);
+  }
+
+  @ParameterizedTest
+  @MethodSource("listSchemes")
+  void checksAndReportsEveryStep(ShuffleScheme scheme) {
+    StepTimer timer = BenchmarkRun.measureSteps(scheme, 50);
+    BenchmarkReport report = BenchmarkReport.of(scheme, 50, 1, false, timer);
+
+    assertThat(List.of(Step.values()))
+        .filteredOn(step -> timer.getWallNanoseconds(step) == 0)
+        .isEqualTo(scheme.hasCommitments() ? List.of() : List.of(Step.VERIFY_COMMITMENT));
     assertThat(report.cpuMicrosecondsPerBallot().keySet())
         .containsExactly(
             "precompute", "verify_commitment", "shuffle", "verify_shuffle", "decryption_share");

@@ -1,36 +1,26 @@
 package org.mixvote.node.benchmark;
 
-import java.io.IOException;
+import static org.mixvote.node.benchmark.PublishedBlob.publishRecords;
+
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.stream.IntStream;
 import org.mixvote.common.Hash;
 import org.mixvote.common.VerificationException;
 import org.mixvote.crypto.ballot.AnswerCodec;
+import org.mixvote.crypto.bayergroth.CascadeParameters;
+import org.mixvote.crypto.bayergroth.CommitmentKey;
 import org.mixvote.crypto.decryption.AuthoredShare;
 import org.mixvote.crypto.decryption.ProvenShare;
 import org.mixvote.crypto.decryption.ThresholdDecryption;
 import org.mixvote.crypto.elgamal.CiphertextList;
-import org.mixvote.crypto.records.PointCache;
-import org.mixvote.crypto.records.RecordSource;
 import org.mixvote.crypto.secret.SecretSeed;
-import org.mixvote.crypto.shuffle.CommitmentVerifier;
-import org.mixvote.crypto.shuffle.KeepList;
-import org.mixvote.crypto.shuffle.ProvenCommitment;
-import org.mixvote.crypto.shuffle.ProvenShuffle;
-import org.mixvote.crypto.shuffle.ShuffleFactors;
-import org.mixvote.crypto.shuffle.ShuffleProver;
-import org.mixvote.crypto.shuffle.ShuffleSession;
-import org.mixvote.crypto.shuffle.ShuffleVerifier;
-import org.mixvote.crypto.verificatum.ProtocolParameters;
 import org.mixvote.crypto.verificatum.PseudoRandomGenerator;
-import org.mixvote.election.verification.BlobRecords;
+import org.mixvote.election.manifest.ShuffleScheme;
 import org.mixvote.election.verification.TallyCounter;
 import org.mixvote.math.Point;
 import org.mixvote.math.PointArray;
 import org.mixvote.math.Scalar;
-import org.mixvote.tlog.blob.Blob;
-import org.mixvote.tlog.blob.BlobDescriptor;
 
 /**
  * One mixer's step on fresh random ballots, through the provers and verifiers that trustees run.
@@ -41,89 +31,36 @@ public final class BenchmarkRun {
   private static final int CHOICE_COUNT = 15;
   private static final AnswerCodec ANSWER_CODEC = new AnswerCodec(List.of(CHOICE_COUNT));
 
-  /** Checks each chunk that is read, as a download does. */
-  private record ReceivedBlob(Blob sent) implements Blob {
-    @Override
-    public BlobDescriptor getDescriptor() {
-      return sent.getDescriptor();
-    }
-
-    @Override
-    public byte[] readChunk(int chunkIndex) throws IOException {
-      byte[] chunk = sent.readChunk(chunkIndex);
-      if (!getDescriptor().matchesChunk(chunkIndex, chunk)) {
-        throw new IOException("chunk " + chunkIndex + " changed in memory");
-      }
-      return chunk;
-    }
-  }
-
-  private final SecretSeed seed = SecretSeed.generate();
   private final Hash electionId = Hash.generateNonce();
-  private final Scalar secretKey = seed.deriveScalar("election-key");
+  private final Scalar secretKey = SecretSeed.generate().deriveScalar("election-key");
   private final Point electionKey = Point.multiplyGenerator(secretKey);
   private final StepTimer timer = new StepTimer();
   private final TallyCounter expectedCounts = new TallyCounter(ANSWER_CODEC);
   private final int ballotCount;
-  private final ShuffleSession session;
-  private final ShuffleProver prover;
 
   private BenchmarkRun(int ballotCount) {
     this.ballotCount = ballotCount;
-    this.session =
-        new ShuffleSession(
-            ProtocolParameters.fromElectionId(electionId), ballotCount, PointCache.NONE);
-    this.prover = new ShuffleProver(session, seed);
   }
 
   /** Runs all steps; throws {@link VerificationException} if a proof or the tally is wrong. */
-  public static StepTimer measureSteps(int ballotCount) {
+  public static StepTimer measureSteps(ShuffleScheme scheme, int ballotCount) {
     BenchmarkRun run = new BenchmarkRun(ballotCount);
-    run.runDecryption(run.runShuffle(run.runCommitment()));
+    run.runDecryption(run.mixBallots(scheme));
     return run.timer;
   }
 
-  private PointArray runCommitment() {
-    ProvenCommitment commitment = timer.measureStep(Step.PRECOMPUTE, this::publishCommitment);
-    return timer.measureStep(
-        Step.VERIFY_COMMITMENT,
-        () -> CommitmentVerifier.verifyCommitment(session, commitment, electionId));
-  }
-
-  private ProvenCommitment publishCommitment() {
-    ProvenCommitment proven = prover.proveCommitment(electionId);
-    return new ProvenCommitment(
-        publishRecords(proven.commitment()), publishRecords(proven.proofRecords()), proven.proof());
-  }
-
-  private CiphertextList runShuffle(PointArray commitment) {
-    CiphertextList input = encryptBallots();
-    RecordSource keepList =
-        timer.measureStep(Step.SHUFFLE, () -> publishRecords(prover.createKeepList(ballotCount)));
-    ProvenShuffle shuffle = publishShuffle(input);
-    return timer.measureStep(
-        Step.VERIFY_SHUFFLE,
-        () -> {
-          PointArray u =
-              KeepList.decode(keepList, ballotCount, ballotCount).shrinkCommitment(commitment);
-          ShuffleVerifier verifier =
-              new ShuffleVerifier(
-                  session, session.hashShufflePrefix(u), u, electionKey, input, shuffle.output());
-          verifier.verifyProof(shuffle.proof(), shuffle.reply());
-          return verifier.getOutput();
-        });
-  }
-
-  private ProvenShuffle publishShuffle(CiphertextList input) {
-    ShuffleFactors factors =
-        timer.measureStep(Step.PRECOMPUTE, () -> prover.precomputeFactors(electionKey, 0));
-    return timer.measureStep(
-        Step.SHUFFLE,
-        () -> {
-          ProvenShuffle proven = prover.shuffle(factors, input).prove();
-          return new ProvenShuffle(
-              publishRecords(proven.output()), publishRecords(proven.reply()), proven.proof());
-        });
+  private CiphertextList mixBallots(ShuffleScheme scheme) {
+    return switch (scheme) {
+      case ShuffleScheme.TereliusWikstrom _ ->
+          new TereliusWikstromStep(electionId, electionKey, ballotCount, timer)
+              .mixBallots(this::encryptBallots);
+      case ShuffleScheme.BayerGroth(int roundLimit) -> {
+        CommitmentKey key = new CommitmentKey(electionId);
+        yield new BayerGrothStep(
+                CascadeParameters.create(key, electionKey, ballotCount, roundLimit), timer)
+            .mixBallots(encryptBallots());
+      }
+    };
   }
 
   private void runDecryption(CiphertextList output) {
@@ -164,10 +101,5 @@ public final class BenchmarkRun {
             electionKey, new PseudoRandomGenerator(electionId).drawScalars(0, ballotCount, 256));
     ballots.second().addInPlace(plaintexts);
     return ballots;
-  }
-
-  private static RecordSource publishRecords(RecordSource records) {
-    Blob blob = new ReceivedBlob(BlobRecords.toBlob(records));
-    return BlobRecords.open(_ -> blob, blob.getReference());
   }
 }

@@ -4,10 +4,11 @@ import java.util.Locale;
 
 /** The parts of a trustee's work that the benchmark times. */
 public enum Step {
-  /** Generators, permutation commitment with its proof, and re-encryption factors. */
+  /** The work that needs no input: generators, factors, and masks or a proven commitment. */
   PRECOMPUTE,
+  /** Zero for a proof without commitments. */
   VERIFY_COMMITMENT,
-  /** Keep list, output list and its proof. */
+  /** The output list and its proof, and a keep list if the proof has one. */
   SHUFFLE,
   VERIFY_SHUFFLE,
   DECRYPTION_SHARE;

@@ -119,7 +119,9 @@ public record Preflight(boolean passed, List<Finding> findings) {
     long leaseMs = manifest.computeLeaseDurationMs(rollSize);
     findings.add(
         checks.checkSpeed(
-            SpeedSample.measureCascadeStep(sampleSize), sampleSize, Duration.ofMillis(leaseMs)));
+            SpeedSample.measureCascadeStep(manifest.getShuffleScheme(), sampleSize),
+            sampleSize,
+            Duration.ofMillis(leaseMs)));
     return findings;
   }
 }
