@@ -30,6 +30,7 @@ import org.mixvote.cli.proposal.ReissueCommand;
 import org.mixvote.cli.rehearsal.DemoCommand;
 import org.mixvote.cli.rehearsal.RehearseCommand;
 import org.mixvote.cli.setup.ElectionCommand;
+import org.mixvote.cli.setup.ParticipationCommand;
 import org.mixvote.cli.setup.RegistrarCommand;
 import org.mixvote.cli.voter.ChallengeCommand;
 import org.mixvote.cli.voter.ReceiptCommand;
@@ -134,6 +135,7 @@ public final class Main {
     commands.put("key", KeyCommand.class);
     commands.put("election", ElectionCommand.class);
     commands.put("registrar", RegistrarCommand.class);
+    commands.put("participation", ParticipationCommand.class);
     commands.put("reissue", ReissueCommand.class);
     commands.put("postpone", PostponeCommand.class);
     commands.put("confirm-close", ConfirmCloseCommand.class);

@@ -233,6 +233,10 @@ class DeploymentGuideTest {
     assertThat(root.resolve("officials/result/result.csv"))
         .content(UTF_8)
         .contains("\"Yes\",6,12,", "\"No\",4,12,", "\"blank\",\"\",\"\",1,12,");
+    guide.runBlock("participation export");
+    Files.copy(root.resolve("registrar-0/voters.csv"), root.resolve("registrar-1/envelopes.csv"));
+    assertThat(guide.runBlock("participation check"))
+        .containsPattern("no_online_ballot +1\\s+online_ballot +11\\s");
     assertThat(guide.runBlock("audit"))
         .contains("The election is verified")
         .containsPattern("yes +6\\s+no +4\\s+\\(blank\\) +1");

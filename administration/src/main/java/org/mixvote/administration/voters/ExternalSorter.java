@@ -14,7 +14,7 @@ import org.apache.commons.io.function.IOConsumer;
 import org.mixvote.common.DurableFiles;
 
 /** A merge sort of byte strings in unsigned order, with one run at a time in memory. */
-final class ExternalSorter implements Closeable {
+public final class ExternalSorter implements Closeable {
   private static final int DEFAULT_RUN_SIZE = 1 << 16;
   private static final int OUTPUT_BATCH_SIZE = 1 << 16;
 
@@ -34,7 +34,7 @@ final class ExternalSorter implements Closeable {
     }
   }
 
-  ExternalSorter(Path directory) {
+  public ExternalSorter(Path directory) {
     this(directory, DEFAULT_RUN_SIZE);
   }
 
@@ -43,7 +43,7 @@ final class ExternalSorter implements Closeable {
     run = new byte[runSize][];
   }
 
-  synchronized void addRecord(byte[] record) throws IOException {
+  public synchronized void addRecord(byte[] record) throws IOException {
     run[recordCount++] = record;
     if (recordCount == run.length) {
       storeRun();
@@ -51,7 +51,7 @@ final class ExternalSorter implements Closeable {
   }
 
   /** Passes all records to {@code consumer} in order. Call it once, after the last addition. */
-  void drainRecords(IOConsumer<byte[]> consumer) throws IOException {
+  public void drainRecords(IOConsumer<byte[]> consumer) throws IOException {
     storeRun();
     Arrays.fill(run, null);
     PriorityQueue<Cursor> cursors =

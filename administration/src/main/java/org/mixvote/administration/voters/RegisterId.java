@@ -17,7 +17,10 @@ public record RegisterId(String folded, String hyphenated) {
       return new RegisterId(number, number);
     }
     String[] words = Spelling.foldWords(id).toLowerCase(Locale.ROOT).split(" ", -1);
-    words[0] = Voter.normalizeId(words[0]);
+    String joinedWords = String.join("", words);
+    if (joinedWords.chars().allMatch(Character::isDigit)) {
+      words[0] = Voter.normalizeId(words[0]);
+    }
     return new RegisterId(Voter.foldId(id), String.join("-", words));
   }
 }
