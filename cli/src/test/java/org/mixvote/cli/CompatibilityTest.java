@@ -4,14 +4,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.IOException;
-import java.io.InputStream;
 import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.time.Clock;
-import java.time.Duration;
 import java.time.Instant;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
@@ -30,18 +26,11 @@ import org.junit.jupiter.params.provider.ValueSource;
 import org.mixvote.administration.proposal.ProposalFiles;
 import org.mixvote.board.storage.RocksBoardStore;
 import org.mixvote.board.storage.StoreOwner;
-import org.mixvote.cli.key.SecretInput;
-import org.mixvote.client.status.ElectionStatus;
 import org.mixvote.common.Hash;
 import org.mixvote.election.participant.AddressBook;
-import org.mixvote.election.participant.Role;
-import org.mixvote.node.directory.NodeSettings;
 import org.mixvote.node.directory.PinnedNode;
-import org.mixvote.rehearsal.cluster.LoopbackPorts;
 import org.mixvote.replica.Replica;
 import org.mixvote.tlog.checkpoint.Receipt;
-import org.mixvote.trustee.mixer.Mixer;
-import org.mixvote.trustee.mixer.MixerConfiguration;
 import org.mixvote.trustee.storage.TrusteeDirectory;
 
 /**
@@ -72,7 +61,17 @@ class CompatibilityTest {
         8,
         "Build the bridge?",
         32412,
-        "(?s).*of roll index 4 at log index 103.*Replica 0 signed that at log size 122.*Replica 3 signed that at log size 122.*");
+        "(?s).*of roll index 4 at log index 103.*Replica 0 signed that at log size 122.*Replica 3 signed that at log size 122.*"),
+    MANIFEST_VERSION_3(
+        "240f5e81",
+        "183868972463735cd7ff144a7b7c201048cdde43d3e21b56e26e78f63dfa0a24",
+        "0000-0004-446B-D387-5E19-FA2J-F3R7-E0JV",
+        234,
+        "7e35a639c74e3024c932a3c5741cd0e8873c257b1d8c48c207fab3a3b6762a52",
+        8,
+        "Build the bridge?",
+        23012,
+        "(?s).*of roll index 4 at log index 127.*Replica 0 signed that at log size 148.*Replica 3 signed that at log size 148.*");
 
     final String fixtureName;
     final String electionId;
@@ -119,20 +118,19 @@ class CompatibilityTest {
   private static final String POSTPONE_COMMAND =
       "postpone submit ./public/NAME.json --signature ./public/NAME-replica-1.bin ./public/NAME-replica-2.bin ./public/NAME-replica-3.bin";
 
-  private final List<AutoCloseable> resources = new ArrayList<>();
   @Parameter private Release release;
   private ReleaseFixture fixture;
+  private FixtureCluster cluster;
 
   @BeforeEach
   void extractFixture(@TempDir Path directory) throws Exception {
     fixture = ReleaseFixture.extractRelease(release.fixtureName, directory);
+    cluster = new FixtureCluster(fixture);
   }
 
   @AfterEach
-  void closeResources() throws Exception {
-    for (AutoCloseable resource : resources.reversed()) {
-      resource.close();
-    }
+  void stopNodes() throws Exception {
+    cluster.stopNodes();
   }
 
   @ParameterizedTest
@@ -242,7 +240,7 @@ class CompatibilityTest {
 
   @Test
   void archiveAuditsToTheKnownTally() {
-    assertTally(runCommand("audit ./auditor/archive --json" + ID_OPTION), 6);
+    assertTally(runCommand("audit ./auditor/archive --json" + ID_OPTION), 6, 4);
   }
 
   @Test
@@ -251,7 +249,7 @@ class CompatibilityTest {
         runCommand(
             "audit ./auditor/archive --json --state-file ./auditor/audit-state.json" + ID_OPTION);
 
-    assertTally(audit, 6);
+    assertTally(audit, 6, 4);
     assertThat(audit.output())
         .contains(
             "verified "
@@ -263,9 +261,9 @@ class CompatibilityTest {
 
   @Test
   void replicasExtendTheLogAndHonorReceiptsPendingBallotsAndProposals() throws Exception {
-    startReplicas("data");
+    cluster.startReplicas("data", RESTART_TIME);
 
-    assertTally(runCommand("audit" + BOARD_OPTIONS), 6);
+    assertTally(runCommand("audit" + BOARD_OPTIONS), 6, 4);
     assertThat(checkReceipt("./voter/counted.receipt")).isEqualTo("counted");
     assertThat(checkReceipt("./voter/replaced.receipt")).isEqualTo("replaced");
     assertThat(checkReceipt("./voter/reissued.receipt")).isEqualTo("replaced");
@@ -280,7 +278,7 @@ class CompatibilityTest {
 
   @Test
   void reissueGetsItsReceiptFromOneReachableReplica() throws Exception {
-    String urls = listOneWorkingUrl(startReplicas("data"));
+    String urls = listOneWorkingUrl(cluster.startReplicas("data", RESTART_TIME));
 
     CommandResult result =
         runCommand(
@@ -294,7 +292,7 @@ class CompatibilityTest {
 
   @Test
   void supersededPostponementIsNotInEffectAtOneReachableReplica() throws Exception {
-    String urls = listOneWorkingUrl(startReplicas("data"));
+    String urls = listOneWorkingUrl(cluster.startReplicas("data", RESTART_TIME));
 
     CommandResult result =
         runCommand(
@@ -311,8 +309,8 @@ class CompatibilityTest {
   /** The trustees must derive the secrets behind their logged deals and commitments again. */
   @Test
   void electionWithOpenPollsRunsToItsResult() throws Exception {
-    AddressBook addresses = startReplicas("voting-data");
-    startMixers(addresses, "voting-data");
+    cluster.startReplicas("voting-data", RESTART_TIME);
+    cluster.startMixers("voting-data", 0);
     assertThat(queryBoard("status", "phase")).isEqualTo("voting");
 
     Files.write(
@@ -338,11 +336,9 @@ class CompatibilityTest {
                   + BOARD_OPTIONS)
           .assertSuccess();
     }
-    for (URI url : addresses.getPublicUrls()) {
-      Polling.waitUntil(() -> fetchStatus(url).phase().equals("finished"));
-    }
+    cluster.waitForPhase("finished");
 
-    assertTally(runCommand("audit" + BOARD_OPTIONS), 7);
+    assertTally(runCommand("audit" + BOARD_OPTIONS), 7, 4);
     assertThat(checkReceipt("./voter/counted.receipt")).isEqualTo("counted");
     assertThat(checkReceipt("./new.receipt")).isEqualTo("counted");
     // The stored archive continues the same log without that ballot.
@@ -357,6 +353,20 @@ class CompatibilityTest {
     Files.writeString(foundFile, Files.readString(foundFile).replace("\n", "\r\n"));
     assertThat(checkReceipt("./found.receipt")).isEqualTo("counted");
     runCommand("receipt check ./absent.receipt" + BOARD_OPTIONS).assertFailure(1, "no such file");
+  }
+
+  /** Version 1 has no suspension, so its polls close at the first tick after the outage. */
+  @Test
+  void electionPastItsClosingTimeRunsToItsResult() throws Exception {
+    cluster.startReplicas("voting-data", Instant.parse("2131-01-01T00:00:00Z"));
+    cluster.startMixers("voting-data", 0);
+    if (release != Release.MANIFEST_VERSION_1) {
+      cluster.confirmClose();
+    }
+    cluster.waitForPhase("finished");
+
+    assertTally(runCommand("audit" + BOARD_OPTIONS), 7, 3);
+    assertThat(checkReceipt("./voter/reissued.receipt")).isEqualTo("counted");
   }
 
   @Test
@@ -406,46 +416,6 @@ class CompatibilityTest {
             "audit ./auditor/archive --state-file ./auditor/audit-state.json" + ID_OPTION));
   }
 
-  /** Returns once every replica has applied a block that is newer than the fixture. */
-  private AddressBook startReplicas(String directoryName) throws Exception {
-    LoopbackPorts ports = LoopbackPorts.reserveBlock();
-    resources.add(ports);
-    AddressBook addresses = ports.allocateAddresses(4, 2);
-    addresses.write(fixture.resolvePath("new-addresses.json"));
-    Clock clock = Clock.offset(Clock.systemUTC(), Duration.between(Instant.now(), RESTART_TIME));
-    for (int index = 0; index < addresses.replicas().size(); index++) {
-      resources.add(fixture.startReplica(index, directoryName, addresses, clock));
-    }
-    for (URI url : addresses.getPublicUrls()) {
-      Polling.waitUntil(() -> hasNewBlock(fetchStatus(url)));
-    }
-    return addresses;
-  }
-
-  private void startMixers(AddressBook addresses, String directoryName) throws IOException {
-    for (int index = 0; index < addresses.mixers().size(); index++) {
-      NodeSettings settings = fixture.readSettings("mixer-" + index, directoryName);
-      resources.add(
-          Mixer.start(
-              new MixerConfiguration(
-                  settings.readManifest(),
-                  () -> addresses,
-                  SecretInput.readNodeKey(settings, Role.MIXER),
-                  settings.dataDirectory())));
-    }
-  }
-
-  private static boolean hasNewBlock(ElectionStatus status) {
-    return status.replica().availability().equals("ready")
-        && status.boardTimeMs() >= RESTART_TIME.toEpochMilli();
-  }
-
-  private static ElectionStatus fetchStatus(URI replicaUrl) throws IOException {
-    try (InputStream body = replicaUrl.resolve(ElectionStatus.PATH).toURL().openStream()) {
-      return ElectionStatus.fromJson(body.readAllBytes());
-    }
-  }
-
   private static String listOneWorkingUrl(AddressBook addresses) {
     return "%1$s,%1$s/absent".formatted(addresses.getPublicUrls().getFirst());
   }
@@ -471,10 +441,11 @@ class CompatibilityTest {
         .isEqualTo(Long.toString(expected.getIndex()));
   }
 
-  private static void assertTally(CommandResult audit, int yesCount) {
+  private static void assertTally(CommandResult audit, int yesCount, int noCount) {
     assertThat(audit.assertSuccess().parseJson().required("tally"))
         .hasToString(
-            "{\"bridge\":{\"choices\":{\"yes\":%s,\"no\":4},\"blank\":1}}".formatted(yesCount));
+            "{\"bridge\":{\"choices\":{\"yes\":%s,\"no\":%s},\"blank\":1}}"
+                .formatted(yesCount, noCount));
   }
 
   private void assertDatabase(Path dataDirectory, boolean expectedIntact) throws IOException {

@@ -47,7 +47,7 @@ record ReleaseFixture(Path root) {
   }
 
   Manifest readManifest() throws IOException {
-    return readSettings("replica-0", "data").readManifest();
+    return readSettings("replica-0", "voting-data").readManifest();
   }
 
   /** Returns a node's pinned settings, with absolute paths replaced by the copy's. */
