@@ -62,7 +62,7 @@ def create_jobs(selection: Selection, slot_count: int) -> list[Job]:
 
 def run_selection(selection: Selection, results: Results) -> None:
     cores = machine.list_cores()
-    slot_count = machine.count_slots(len(cores), machine.read_memory_byte_count())
+    slot_count = machine.count_slots(machine.read_core_count(), machine.read_memory_byte_count())
     jobs = create_jobs(selection, slot_count)
     slots = machine.partition_cores(cores, min(slot_count, len(jobs)))
     print(f"Running {len(jobs)} jobs, {len(slots)} at a time, on {len(cores)} cores", flush=True)

@@ -16,14 +16,25 @@ def read_optional_file(path: Path) -> str:
     return path.read_text() if path.is_file() else ""
 
 
+def read_cgroup_files(file_name: str) -> list[str]:
+    """Returns the content of `file_name` in this process's cgroup (version 2) and in each ancestor."""
+    groups = re.findall(r"^0::/(.*)", read_optional_file(Path("/proc/self/cgroup")), re.MULTILINE)
+    directories = [directory for group in map(Path, groups) for directory in (group, *group.parents)]
+    return [read_optional_file("/sys/fs/cgroup" / directory / file_name) for directory in directories]
+
+
+def read_core_count() -> int:
+    """Returns the size of the affinity mask, or a container's CPU quota if that is less."""
+    quotas = re.findall(r"^(\d+) (\d+)", "".join(read_cgroup_files("cpu.max")), re.MULTILINE)
+    return min([len(list_cores()), *(int(quota) // int(period) for quota, period in quotas)])
+
+
 def read_memory_byte_count() -> int:
-    """Returns the least of the physical memory, the available memory and the limits of the cgroup."""
+    """Returns the least of the physical memory, the available memory and a container's limit."""
     limits = [os.sysconf("SC_PHYS_PAGES") * os.sysconf("SC_PAGE_SIZE")]
     memory_info = read_optional_file(Path("/proc/meminfo"))
     limits += [int(kibibytes) << 10 for kibibytes in re.findall(r"MemAvailable:\s*(\d+)", memory_info)]
-    for group in re.findall(r"^0::/(.*)", read_optional_file(Path("/proc/self/cgroup")), re.MULTILINE):
-        for ancestor in [Path(group), *Path(group).parents]:
-            limits += map(int, re.findall(r"\d+", read_optional_file("/sys/fs/cgroup" / ancestor / "memory.max")))
+    limits += map(int, re.findall(r"\d+", "".join(read_cgroup_files("memory.max"))))
     return min(limits)
 
 

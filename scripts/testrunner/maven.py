@@ -12,6 +12,7 @@ from jobs import PROJECT_ROOT, Job, get_job_directory
 
 MAVEN_COMMAND = ["mvn", "-B", "--no-transfer-progress"]
 CLASS_PATH_FILE = "target/test-class-path"
+CONCRETE_CLASS = re.compile(r"^(?:public )?(?:final )?(?:class|record) (\w+)", re.MULTILINE)
 TEST_ANNOTATION = re.compile(r"^\s*@(\w*Test|TestFactory|TestTemplate|Property|Example)\b", re.MULTILINE)
 
 
@@ -40,14 +41,15 @@ def list_modules() -> list[str]:
 
 
 def find_test_classes(module: str) -> list[TestClass]:
-    """Returns every concrete class that is named like a test or declares one."""
+    """Returns every concrete top-level class that is named like a test or declares one."""
     source_root = PROJECT_ROOT / module / "src/test/java"
     classes = []
     for file in sorted(source_root.rglob("*.java")):
         source = file.read_text(encoding="utf-8")
-        is_abstract = re.search(rf"^(public )?(abstract class|interface) {file.stem}\b", source, re.MULTILINE)
-        if not is_abstract and (file.stem.endswith("Test") or TEST_ANNOTATION.search(source)):
-            classes.append(TestClass(module, ".".join(file.relative_to(source_root).with_suffix("").parts)))
+        package_parts = file.relative_to(source_root).parent.parts
+        for name in CONCRETE_CLASS.findall(source):
+            if name.endswith("Test") or (name == file.stem and TEST_ANNOTATION.search(source)):
+                classes.append(TestClass(module, ".".join([*package_parts, name])))
     return classes
 
 

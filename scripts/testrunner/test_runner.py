@@ -80,6 +80,26 @@ class PlanTest(unittest.TestCase):
         self.assertEqual(machine.count_slots(32, 3 * machine.SLOT_MEMORY_BYTE_COUNT), 3)
         self.assertEqual(machine.count_slots(1, 0), 1)
 
+    def test_container_limits_apply(self) -> None:
+        files = {"cpu.max": ["max 100000\n", "150000 100000\n"], "memory.max": ["4096\n", "max\n"]}
+        with mock.patch("machine.read_cgroup_files", files.get):
+            self.assertEqual((machine.read_core_count(), machine.read_memory_byte_count()), (1, 4096))
+
+    def test_finds_classes_by_name_or_annotation(self) -> None:
+        root = Path(self.enterContext(tempfile.TemporaryDirectory()))
+        package_directory = root / "module/src/test/java/org"
+        package_directory.mkdir(parents=True)
+        for name, source in {
+            "Base": "abstract class Base {\n  @Test\n}",
+            "FirstTest": "class FirstTest extends Base {}\nfinal class SecondTest extends Base {}",
+            "Properties": "public class Properties {\n  @Property\n}",
+            "TestElection": "class TestElection {}",
+        }.items():
+            (package_directory / f"{name}.java").write_text(source)
+        with mock.patch("maven.PROJECT_ROOT", root):
+            names = [test_class.qualified_name for test_class in maven.find_test_classes("module")]
+        self.assertEqual(names, ["org.FirstTest", "org.SecondTest", "org.Properties"])
+
     def test_batches_hold_every_class_once(self) -> None:
         classes = select_tests([]).classes
         for batch_seconds in (0, 30, 10_000):
