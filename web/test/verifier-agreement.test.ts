@@ -4,7 +4,7 @@ import { type CheckResult, formatReport } from "../src/verifier/report";
 import { listSampleNames, loadSample, verifySample } from "./verifier/samples";
 
 const DETAIL_CHECK =
-  /\b((ballot|dkg|commitment|posc|shuffle|ccpos|reissue)\.[a-z_]+|[a-z]+\.signature)(?=:)/;
+  /\b((ballot|dkg|commitment|posc|shuffle|ccpos|reissue|proof|input|output|zero|product|base|list)\.[a-z_]+|[a-z]+\.signature)(?=:)/;
 
 /** Keeps the parts of the last check that the specification fixes. */
 function extractReason(checks: CheckResult[]) {

@@ -3,10 +3,10 @@ import assert from "node:assert/strict";
 import { test } from "node:test";
 import { computeHash, utf8ToBytes } from "../src/protocol/encoding";
 import { verifyManifest } from "../src/verifier/election";
-import { MAXIMUM_ROLL_SIZE } from "../src/verifier/limits";
+import { MAXIMUM_TERELIUS_WIKSTROM_ROLL_SIZE } from "../src/verifier/limits";
 import { parseEpochMs, tryParseEpochNanoseconds } from "../src/verifier/time";
 import vectors from "./client-vectors.json";
-import { BoardBuilder } from "./verifier/board-builder";
+import { BAYER_GROTH, BoardBuilder, upgradeManifest } from "./verifier/board-builder";
 import { verifyFiles } from "./verifier/samples";
 
 function verifyText(text: string) {
@@ -65,6 +65,8 @@ test("both manifest versions yield their rules", () => {
     outageThresholdMs: 40_000,
     suspensionWindowMs: 900_000,
     isFirstCounterRequired: true,
+    hasCourtOrders: false,
+    shuffle: { proof: "terelius-wikstrom" },
     embargoTime: undefined,
   });
   assert.equal(verifyText(vectors.manifest).rules.outageThresholdMs, Infinity);
@@ -72,7 +74,7 @@ test("both manifest versions yield their rules", () => {
 
 for (const [description, original, replacement, expectedError] of [
   ["the keys of another version", '"format_version":2', '"format_version":1', /manifest\.version/],
-  ["an unknown version", '"format_version":2', '"format_version":4', /manifest\.version/],
+  ["an unknown version", '"format_version":2', '"format_version":5', /manifest\.version/],
   ["version 3 without its key", '"format_version":2', '"format_version":3', /manifest\.version/],
   [
     "a key of version 3",
@@ -99,6 +101,35 @@ for (const [description, original, replacement, expectedError] of [
     assert.throws(() => verifyText(VERSION_2_TEXT.replace(original, replacement)), expectedError));
 }
 
+const VERSION_4_TEXT = JSON.stringify(upgradeManifest(JSON.parse(vectors.manifest), BAYER_GROTH));
+
+test("a manifest of version 4 names its shuffle proof", () => {
+  assert.deepEqual(verifyText(VERSION_4_TEXT).rules.shuffle, BAYER_GROTH);
+  const text = VERSION_4_TEXT.replace('bayer-groth","round_limit":1', 'terelius-wikstrom"');
+  const { rules } = verifyText(text.replace('lead_ms":0', 'lead_ms":1'));
+  assert.deepEqual([rules.shuffle, rules.hasCourtOrders], [{ proof: "terelius-wikstrom" }, true]);
+});
+
+for (const [description, original, replacement, expectedError] of [
+  ["version 4 without a shuffle proof", /,"shuffle":\{.*?\}/, "", /manifest\.version/],
+  ["version 4 without verifiable shares", '"verifiable_shares":true,', "", /manifest\.version/],
+  ["a shuffle proof in version 3", '"format_version":4', '"format_version":3', /manifest\.version/],
+  [
+    "a shuffle proof in version 2",
+    /4(,"nonce.*)"verifiable_shares":true,/,
+    "2$1",
+    /has no key rules\.shuffle/,
+  ],
+  ["an unknown shuffle proof", "bayer-groth", "neff", /rules\.shuffle\.proof/],
+  ["no round limit", ',"round_limit":1', "", /round_limit/],
+  ["a round limit above 6", '"round_limit":1', '"round_limit":7', /round_limit/],
+  ["a round limit for a proof without rounds", "bayer-groth", "terelius-wikstrom", /canonical/],
+  ["a cut-off without commitments", 'lead_ms":0', 'lead_ms":1', /commitment_lead_ms must be 0/],
+] as const) {
+  test(`the second verifier refuses a manifest with ${description}`, () =>
+    assert.throws(() => verifyText(VERSION_4_TEXT.replace(original, replacement)), expectedError));
+}
+
 test("parses exactly the canonical times", () => {
   assert.equal(parseEpochMs("1970-01-01T02:00:31.0025+02:00:30"), 1002);
   assert.equal(parseEpochMs("1970-01-01T00:00:00-00:01"), 60_000);
@@ -117,7 +148,14 @@ test("parses exactly the canonical times", () => {
 });
 
 test("the second verifier refuses a roll above its limit before it reads the roll", async () => {
-  const board = new BoardBuilder(undefined, MAXIMUM_ROLL_SIZE + 1);
+  const board = new BoardBuilder({ rollSize: MAXIMUM_TERELIUS_WIKSTROM_ROLL_SIZE + 1 });
   const { failure } = await verifyFiles(board.finishArchive(), board.election.id);
   assert.match(failure!, /^verifier\.limit: the roll size 250001 /);
+});
+
+test("the limit does not apply to the Bayer-Groth proof", async () => {
+  const rollSize = MAXIMUM_TERELIUS_WIKSTROM_ROLL_SIZE + 1;
+  const board = new BoardBuilder({ rollSize, shuffle: BAYER_GROTH });
+  const { failure } = await verifyFiles(board.finishArchive(), board.election.id);
+  assert.match(failure!, /^blob\.descriptor: .* 250001 records/);
 });

@@ -15,7 +15,7 @@ import {
 import { sumTerms, zipTerms } from "../src/verifier/math/multiplication";
 import { BASE_FIELD, tryDecompressPoint } from "../src/verifier/math/points";
 import { areSatisfied, deriveWeights, type Equation } from "../src/verifier/proofs/equations";
-import { applyKeepList } from "../src/verifier/proofs/shuffle";
+import { applyKeepList } from "../src/verifier/proofs/terelius-wikstrom-shuffle";
 import { isSignedBy } from "../src/verifier/signatures";
 
 function deriveScalar(seed: number): bigint {

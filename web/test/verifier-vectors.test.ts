@@ -6,7 +6,6 @@ import version1 from "../../docs/specification/vectors.json";
 import { computeHash, concatBytes, hex } from "../src/protocol/encoding";
 import { encodePoint, encodeScalar, GENERATOR } from "../src/protocol/group";
 import { hashLeaf } from "../src/protocol/merkle";
-import { computeBlobId } from "../src/verifier/board/blobs";
 import { verifyManifest } from "../src/verifier/election";
 import { decodeRecords, IDENTITY } from "../src/verifier/math/points";
 import { hashTree } from "../src/verifier/proofs/byte-tree";
@@ -72,10 +71,7 @@ for (const [index, vectors] of [version1, version2, version3].entries()) {
       assertValue(`${role} 0: verification key`, encodePoint(evaluateCommitments(commitments, 0)));
     }
     assertValue("election key", state.electionKey!);
-    assertValue(
-      "input list hash",
-      hex.decode(computeBlobId(state.ballotBox.encodeInputList(), 33)),
-    );
+    assertValue("input list hash", hex.decode(state.inputList!.hash));
     assertValue("sealed list hash", hex.decode(state.decryption!.listHash));
   });
 }

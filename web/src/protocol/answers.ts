@@ -3,6 +3,9 @@ import { requireCheck } from "./encoding";
 import { type Point, POINT_BYTE_COUNT, tryDecodePoint } from "./group";
 import type { Election, Question } from "./manifest";
 
+/** The part of an election that determines which plaintexts are valid. */
+export type AnswerFormat = Pick<Election, "rules"> & { manifest: { questions: Question[] } };
+
 export const BLANK = 0;
 const PREFIX = [2, 1];
 const COUNTER_OFFSET = POINT_BYTE_COUNT - 1;
@@ -44,7 +47,7 @@ function hasFirstCounter(plaintext: Uint8Array): boolean {
 }
 
 /** Returns undefined if the encoded point `plaintext` is an invalid ballot. */
-export function decodeAnswers(election: Election, plaintext: Uint8Array): number[] | undefined {
+export function decodeAnswers(election: AnswerFormat, plaintext: Uint8Array): number[] | undefined {
   const { questions } = election.manifest;
   const paddingOffset = PREFIX.length + questions.length;
   const answers = [...plaintext.subarray(PREFIX.length, paddingOffset)];

@@ -1,6 +1,9 @@
 /** The parameters in which manifest versions differ, except those of the cascade's turns. */
 import { requireCheck } from "./encoding";
 
+export type ShuffleScheme =
+  { proof: "bayer-groth"; round_limit: number } | { proof: "terelius-wikstrom" };
+
 /** The keys of manifest.json from which the rules derive. */
 export interface RuleSource {
   format_version: number;
@@ -15,6 +18,7 @@ export interface RuleSource {
     key_deadline: string;
     suspension_window_ms: number;
     verifiable_shares?: true;
+    shuffle?: ShuffleScheme;
     embargo_time?: string;
   };
 }
@@ -31,6 +35,9 @@ export interface ElectionRules {
   outageThresholdMs: number;
   suspensionWindowMs: number;
   isFirstCounterRequired: boolean;
+  /** Whether revocations, a delayed opening, an imposed embargo and a cancellation are valid. */
+  hasCourtOrders: boolean;
+  shuffle: ShuffleScheme;
   /** The first scheduled time before which nothing is decrypted. */
   embargoTime?: string;
 }
@@ -39,12 +46,18 @@ export function deriveRules(
   { format_version, timeouts, rules }: RuleSource,
   faultCount: number,
 ): ElectionRules {
-  const expectedVersion = !rules ? 1 : rules.verifiable_shares ? 3 : 2;
+  const expectedVersion = !rules ? 1 : !rules.verifiable_shares ? 2 : !rules.shuffle ? 3 : 4;
   requireCheck(
     format_version === expectedVersion,
     "manifest.version",
     `format_version is ${format_version}, expected ${expectedVersion}`,
   );
+  requireCheck(
+    format_version === 4 || !rules?.shuffle,
+    "manifest.version",
+    `version ${format_version} has no key rules.shuffle`,
+  );
+  const shuffle = rules?.shuffle ?? { proof: "terelius-wikstrom" };
   const { round_timeout_ms, censorship_timeout_ms, clock_skew_ms, tick_interval_ms } = timeouts;
   if (!rules) {
     return {
@@ -55,6 +68,8 @@ export function deriveRules(
       outageThresholdMs: Infinity,
       suspensionWindowMs: 0,
       isFirstCounterRequired: false,
+      hasCourtOrders: false,
+      shuffle,
     };
   }
   const firstRoundMs = Math.max(round_timeout_ms, Math.floor(censorship_timeout_ms / 2));
@@ -68,6 +83,8 @@ export function deriveRules(
     outageThresholdMs: Math.max(40_000, 2 * (clock_skew_ms + heightMs)),
     suspensionWindowMs: rules.suspension_window_ms,
     isFirstCounterRequired: true,
+    hasCourtOrders: format_version >= 4,
+    shuffle,
     embargoTime: rules.embargo_time,
   };
 }

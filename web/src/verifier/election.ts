@@ -47,6 +47,11 @@ export interface Election extends PinnedElection {
   committees: Record<Role, Committee>;
 }
 
+/** Tells whether trustees commit to their permutations, and post keep lists. */
+export function hasCommitments({ rules }: PinnedElection): boolean {
+  return rules.shuffle.proof === "terelius-wikstrom";
+}
+
 function requireContent(condition: unknown, detail: string): asserts condition {
   requireCheck(condition, "manifest.content", detail);
 }
@@ -168,6 +173,10 @@ export function verifyManifest(bytes: Uint8Array, pinnedId: Uint8Array): Electio
   requireContent(
     timeouts.maximum_tick_gap_ms >= minimumTickGapMs,
     `maximum_tick_gap_ms ${timeouts.maximum_tick_gap_ms} is below ${minimumTickGapMs}`,
+  );
+  requireContent(
+    hasCommitments(election) || manifest.rules!.cascade.commitment_lead_ms === 0,
+    "commitment_lead_ms must be 0, because the shuffle proof has no commitments",
   );
   verifyKeys(manifest);
   verifyRollSignatures(manifest);

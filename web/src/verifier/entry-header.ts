@@ -10,6 +10,8 @@ const TYPE_NAMES: Record<number, string> = {
   0x12: "reschedule",
   0x13: "close_confirmation",
   0x14: "embargo_extension",
+  0x15: "revocation",
+  0x16: "cancellation",
   0x20: "deal",
   0x21: "complaint",
   0x22: "confirmation",
@@ -40,12 +42,14 @@ export function getEntryAuthor(entry: Uint8Array): string {
     case "reschedule":
     case "close_confirmation":
     case "embargo_extension":
+    case "cancellation":
       return "the replicas";
     case "rejoin_nonce":
       return `replica ${entry[1]}`;
     case "ballot":
       return `roll index ${body.readUint(4)}`;
     case "reissue":
+    case "revocation":
       return "the registrars";
   }
   const role = ROLES[body.readUint(1)];

@@ -29,15 +29,21 @@ export function formatTrustees(trustees: Trustee[]): string {
   return `[${trustees.map(({ name }) => name).join(", ")}]`;
 }
 
-/** Returns the check that `verify` fails, if any. Other errors are local faults and propagate. */
-export function findFailure(verify: () => void): Failure | undefined {
+export type TaskOutcome<T> = { value: T; failure?: undefined } | { failure: Failure };
+
+/** Returns the result of `compute`, or its failed check. Other errors are local faults and propagate. */
+export function catchFailure<T>(compute: () => T): TaskOutcome<T> {
   try {
-    verify();
-    return undefined;
+    return { value: compute() };
   } catch (error) {
-    if (error instanceof VerificationError) return { check: error.check, detail: error.detail };
-    throw error;
+    if (!(error instanceof VerificationError)) throw error;
+    return { failure: { check: error.check, detail: error.detail } };
   }
+}
+
+/** Returns the check that `verify` fails, if any. */
+export function findFailure(verify: () => void): Failure | undefined {
+  return catchFailure(verify).failure;
 }
 
 /** Reports a failure of `compute` as one of `check`, with the original message as its detail. */

@@ -9,7 +9,7 @@ import { hex } from "../protocol/encoding";
 import { decodeReceiptFile, MAXIMUM_RECEIPT_BYTE_COUNT } from "../protocol/receipt";
 import { openSource } from "./board/source";
 import { parseTextFile } from "./failure";
-import { MAXIMUM_LOGGED_BALLOT_COUNT, MAXIMUM_ROLL_SIZE } from "./limits";
+import { MAXIMUM_TERELIUS_WIKSTROM_ROLL_SIZE } from "./limits";
 import { formatReport } from "./report";
 import { serveTasks, WORKER_HEAP_MIB, WorkerPool } from "./threads/worker-pool";
 import type { ProgressListener } from "./transcript/context";
@@ -31,7 +31,7 @@ Verifies a whole election, independently of mixvote audit.
 
 Exit status: 0 verified, 1 not verified (an unfinished election too), 2 wrong usage
 or an invalid receipt file.
-Limits: ${MAXIMUM_ROLL_SIZE} credentials, ${MAXIMUM_LOGGED_BALLOT_COUNT} logged ballots.`;
+Limit: ${MAXIMUM_TERELIUS_WIKSTROM_ROLL_SIZE} credentials, only in elections with the Terelius-Wikström proof.`;
 
 function readReceipt(file: string): string {
   if (statSync(file).size > MAXIMUM_RECEIPT_BYTE_COUNT) {

@@ -136,6 +136,12 @@ const MANIFEST = v.object({
         commitment_lead_ms: defineInteger(0, 7 * DAY_MS),
       }),
       verifiable_shares: v.exactOptional(v.literal(true)),
+      shuffle: v.exactOptional(
+        v.variant("proof", [
+          v.object({ proof: v.literal("bayer-groth"), round_limit: defineInteger(0, 6) }),
+          v.object({ proof: v.literal("terelius-wikstrom") }),
+        ]),
+      ),
       embargo_time: v.exactOptional(OFFSET_TIME),
     }),
   ),

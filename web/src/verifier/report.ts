@@ -21,7 +21,7 @@ export interface CheckResult {
 export interface Report {
   verified: boolean;
   failure?: string;
-  outcome: "certified" | "too_few_ballots" | "unverified";
+  outcome: NonNullable<ElectionState["outcome"]> | "unverified";
   counted_ballot_count: number;
   invalid_ballot_count: number;
   tally: Record<string, { choices: Record<string, number>; blank: number }>;

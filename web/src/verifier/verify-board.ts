@@ -3,16 +3,17 @@ import { formatCheckpoint, MAXIMUM_NOTE_BYTE_COUNT, parseCheckpoint } from "../p
 import { decodeUtf8, hex, requireCheck, VerificationError } from "../protocol/encoding";
 import { POINT_BYTE_COUNT } from "../protocol/group";
 import { verifyArchiveFiles } from "./board/archive";
-import { type BlobReference, readBlob } from "./board/blobs";
+import { type BlobReference, readBlob, verifyBlob } from "./board/blobs";
+import { wrapRecords } from "./board/records";
 import type { BoardSource } from "./board/source";
 import { TiledLog } from "./board/tiled-log";
-import { type Election, verifyManifest } from "./election";
+import { type Election, hasCommitments, verifyManifest } from "./election";
 import { FactsRecorder } from "./facts/recorder";
 import { EntryError, type Misconduct, parseTextFile } from "./failure";
-import { MAXIMUM_ROLL_SIZE } from "./limits";
-import { tryDecompressPoint } from "./math/points";
+import { MAXIMUM_TERELIUS_WIKSTROM_ROLL_SIZE } from "./limits";
 import { buildFailureReport, buildSuccessReport, type CheckResult, type Report } from "./report";
 import { ElectionState } from "./state/election-state";
+import { findInvalidPoint } from "./threads/segments";
 import type { TaskRunner } from "./threads/tasks";
 import {
   createMisconductList,
@@ -65,22 +66,21 @@ async function openLog(source: BoardSource, election: Election) {
   return { checkpoint, log: await TiledLog.open(source, checkpoint) };
 }
 
-async function readRoll(source: BoardSource, election: Election): Promise<Uint8Array> {
+async function readRoll(
+  { source, runner }: VerificationRequest,
+  election: Election,
+): Promise<Uint8Array> {
   const { size } = election.manifest.roll;
   requireCheck(
-    size <= MAXIMUM_ROLL_SIZE,
+    !hasCommitments(election) || size <= MAXIMUM_TERELIUS_WIKSTROM_ROLL_SIZE,
     "verifier.limit",
-    `the roll size ${size} exceeds this verifier's limit of ${MAXIMUM_ROLL_SIZE}; use mixvote audit`,
+    `the roll size ${size} exceeds this verifier's limit of ${MAXIMUM_TERELIUS_WIKSTROM_ROLL_SIZE} for the Terelius-Wikström proof; use mixvote audit`,
   );
   const roll = await readBlob(source, getRollReference(election));
-  for (let offset = 0; offset < roll.length; offset += POINT_BYTE_COUNT) {
-    const key = tryDecompressPoint(roll.subarray(offset, offset + POINT_BYTE_COUNT));
-    requireCheck(
-      key && !key.is0(),
-      "roll.key",
-      `invalid key at roll index ${offset / POINT_BYTE_COUNT}`,
-    );
-  }
+  const index = await findInvalidPoint(runner, wrapRecords(roll, POINT_BYTE_COUNT), {
+    isIdentityAllowed: false,
+  });
+  requireCheck(index === undefined, "roll.key", `invalid key at roll index ${index}`);
   return roll;
 }
 
@@ -100,7 +100,7 @@ async function requireOutcome(
 async function verifyBlobs({ source, state, reportProgress }: TranscriptContext): Promise<number> {
   const blobs = [getRollReference(state.election), ...state.storedBlobs];
   for (const [index, blob] of blobs.entries()) {
-    await readBlob(source, blob);
+    await verifyBlob(source, blob);
     reportProgress("blobs", index + 1, blobs.length);
   }
   return new Set(blobs.map(({ id }) => id)).size;
@@ -120,7 +120,7 @@ async function runSteps(
   );
   const roll = await runStep(
     "roll",
-    () => readRoll(source, election),
+    () => readRoll(request, election),
     () => `the roll of ${election.manifest.roll.size} credentials matches the manifest`,
   );
   const { checkpoint, log } = await runStep(
@@ -166,7 +166,10 @@ async function runSteps(
   const totals = await runStep(
     "result",
     async () => state.decryption && verifyCounting(context, state.decryption),
-    () => "the outcome follows from the ballots",
+    () =>
+      state.outcome === "cancelled"
+        ? "the election was cancelled, and no ballot was decrypted"
+        : "the outcome follows from the ballots",
   );
   await runStep(
     "blobs",

@@ -1,17 +1,24 @@
 /** Boards at the edges of the state rules. A final ballot shows whether polls have opened. */
 import { encodeLabel } from "../../src/protocol/encoding";
-import { CEREMONY_TIMEOUT_MS, OPENING_TIME, signMessage, VOTER_SECRET } from "./board-builder";
+import {
+  type BoardOptions,
+  CEREMONY_TIMEOUT_MS,
+  OPENING_TIME,
+  signMessage,
+  VOTER_SECRET,
+} from "./board-builder";
 import type { ElectionBuilder } from "./election-builder";
 
-export interface EdgeCase {
+export interface EdgeCase extends BoardOptions {
   name: string;
   /** Matches the failure, or else "verified" followed by the misconduct. */
   expected: RegExp;
-  roll?: Uint8Array;
+  /** Matches the text of the report. */
+  expectedText?: RegExp;
   appendEntries?(board: ElectionBuilder): void;
 }
 
-function openAndVote(board: ElectionBuilder, secret?: bigint): void {
+export function openAndVote(board: ElectionBuilder, secret?: bigint): void {
   board.appendTick(OPENING_TIME);
   board.appendBallot(secret);
 }
@@ -23,12 +30,12 @@ function confirmWithInvalidDeal(board: ElectionBuilder): void {
   board.appendConfirmations([0, 1, 2, 3], 1);
 }
 
-function appendZeroCommitment(
+export function appendZeroCommitment(
   board: ElectionBuilder,
   { proofByte = 0, recordSize = 33, replicaIndexes = [0, 1, 2] } = {},
 ): void {
   const blobs = [recordSize, 130].map((size) =>
-    board.storeBlob(new Uint8Array(size), replicaIndexes),
+    board.storeBlob(new Uint8Array(size), { replicaIndexes }),
   );
   board.appendTrusteeEntry(
     0x23,

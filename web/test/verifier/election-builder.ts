@@ -12,6 +12,7 @@ import type { Trustee } from "../../src/verifier/election";
 import { encodePrefix } from "../../src/verifier/proofs/key-generation";
 import {
   BoardBuilder,
+  type BoardOptions,
   deriveDecryptionKey,
   encodeList,
   encodePublicKey,
@@ -31,8 +32,8 @@ function encodeReduced(scalar: bigint): Uint8Array {
 export class ElectionBuilder extends BoardBuilder {
   private readonly deals = new Map<Trustee, { statement: Uint8Array; proofs: Uint8Array[] }>();
 
-  constructor(roll?: Uint8Array) {
-    super(roll);
+  constructor(options?: BoardOptions) {
+    super(options);
     const mixer = this.election.committees.mixer.members[0]!;
     this.appendDeal(mixer, 0n);
     this.appendConfirmation(mixer, 1);
@@ -99,6 +100,20 @@ export class ElectionBuilder extends BoardBuilder {
       );
     });
     this.appendEntry(0x11, Uint8Array.of(1), ...subject, encodeList(parts));
+  }
+
+  /** Every registrar signs, unless `signerIndexes` names the registrar of each signature. */
+  appendRevocation({
+    secret = VOTER_SECRET,
+    rollIndex = 0,
+    reason = 0,
+    signerIndexes = [0, 1],
+  } = {}): void {
+    const subject = [encodeUint(rollIndex, 4), encodePublicKey(secret), encodeUint(reason, 1)];
+    const signatures = signerIndexes.map((index) =>
+      signMessage(`registrar ${index}`, encodeLabel("revocation"), this.election.id, ...subject),
+    );
+    this.appendEntry(0x15, Uint8Array.of(1), ...subject, encodeList(signatures));
   }
 
   getReplica(index: number): Trustee {

@@ -2,6 +2,7 @@
 import assert from "node:assert/strict";
 import { existsSync, readdirSync, readFileSync } from "node:fs";
 import { resolve } from "node:path";
+import { serialize } from "node:v8";
 import { parseCheckpoint } from "../../src/protocol/checkpoint";
 import { hex } from "../../src/protocol/encoding";
 import { openSource } from "../../src/verifier/board/source";
@@ -46,8 +47,10 @@ const taskResults = new Map<string, unknown>();
 /** The samples share most of their proofs, so each distinct input is verified once. */
 const MEMOIZING_RUNNER: TaskRunner = {
   threadCount: 1,
+  // Short enough that every list of a sample has several segments.
+  segmentLength: 3,
   async runTask(name, input) {
-    const key = JSON.stringify([name, input]);
+    const key = serialize([name, input]).toString("latin1");
     if (!taskResults.has(key)) taskResults.set(key, CURRENT_THREAD_RUNNER.runTask(name, input));
     return taskResults.get(key) as never;
   },

@@ -1,29 +1,15 @@
 /** The facts of docs/specification/report.md, from the entries up to the outcome. */
 import { ByteReader, hex } from "../../protocol/encoding";
-import { POINT_BYTE_COUNT } from "../../protocol/group";
 import type { TiledLog } from "../board/tiled-log";
 import { ROLES } from "../election";
 import { getEntryTypeName } from "../entry-header";
 import type { ElectionState } from "../state/election-state";
 import { ReissueCounter } from "./reissues";
+import { findRepeatedKeys } from "./roll";
 
 const MAXIMUM_SAMPLE_SIZE = 20;
 
 export type Facts = Awaited<ReturnType<FactsRecorder["buildFacts"]>>;
-
-function findRepeatedKeys(roll: Uint8Array) {
-  const keys = Array.from({ length: roll.length / POINT_BYTE_COUNT }, (_, index) =>
-    hex.encode(roll.subarray(index * POINT_BYTE_COUNT, (index + 1) * POINT_BYTE_COUNT)),
-  );
-  const counts = new Map<string, number>();
-  for (const key of keys) counts.set(key, (counts.get(key) ?? 0) + 1);
-  const indexes = [...keys.keys()].filter((index) => counts.get(keys[index]!)! > 1);
-  return {
-    size: keys.length,
-    repeated_key_count: indexes.length,
-    first_repeated_indexes: indexes.slice(0, MAXIMUM_SAMPLE_SIZE),
-  };
-}
 
 function getPollingTimes({ schedule }: ElectionState) {
   return { opening_time_ms: schedule.openingTime, closing_time_ms: schedule.closingTime };
@@ -33,7 +19,7 @@ type PollingTimes = ReturnType<typeof getPollingTimes>;
 
 export class FactsRecorder {
   private readonly initialTimes: PollingTimes;
-  private readonly reissues = new ReissueCounter();
+  private readonly reissues: ReissueCounter;
   private readonly changes: ({ log_index: number; time_ms: number } & PollingTimes)[] = [];
   private readonly suspensions: { start_time_ms: number; end_time_ms: number; ended_by: string }[] =
     [];
@@ -48,7 +34,9 @@ export class FactsRecorder {
     log_index: number;
     time_ms: number;
     embargo_time_ms: number;
+    imposed?: true;
   }[] = [];
+  private cancellation?: { log_index: number; time_ms: number; reason: string };
   private uptimeMs = 0;
   private openedTime?: number;
   private suspendedTime?: number;
@@ -59,6 +47,7 @@ export class FactsRecorder {
     private readonly state: ElectionState,
     private readonly roll: Uint8Array,
   ) {
+    this.reissues = new ReissueCounter(state.election.manifest.roll.size);
     this.initialTimes = getPollingTimes(state);
   }
 
@@ -74,8 +63,15 @@ export class FactsRecorder {
     if (type === "reissue") this.reissues.recordReissue(body.readUint(4), clock.time);
     if (type === "reschedule") this.changes.push({ ...location, ...getPollingTimes(this.state) });
     if (type === "embargo_extension") {
-      this.embargoExtensions.push({ ...location, embargo_time_ms: body.readUint(8) });
+      const isImposed =
+        !this.state.election.rules.embargoTime && this.embargoExtensions.length === 0;
+      this.embargoExtensions.push({
+        ...location,
+        embargo_time_ms: body.readUint(8),
+        imposed: isImposed || undefined,
+      });
     }
+    if (type === "cancellation") this.cancellation = { ...location, reason: body.readString() };
     if (type === "complaint" && this.state.election.rules.isConfirmedKeyFinal) {
       const role = ROLES[body.readUint(1)]!;
       if (this.state.ceremonies[role].step === "confirmed") {
@@ -111,7 +107,7 @@ export class FactsRecorder {
       questions,
       outcome_log_size: this.outcomeLogSize!,
       outcome_log_root: hex.encode(await log.computeRoot(this.outcomeLogSize!)),
-      roll: findRepeatedKeys(this.roll),
+      roll: findRepeatedKeys(this.roll, MAXIMUM_SAMPLE_SIZE),
       schedule: {
         ...this.initialTimes,
         changes: this.changes,
@@ -132,6 +128,17 @@ export class FactsRecorder {
       },
       reissues: this.reissues.buildFacts(),
       late_complaints: this.lateComplaints,
+      cancellation: this.cancellation,
+      revocations: election.rules.hasCourtOrders ? this.countRevocations() : undefined,
+    };
+  }
+
+  private countRevocations() {
+    const { paper, ineligible } = this.state.ballotBox.revocationCounts;
+    return {
+      paper_count: paper,
+      ineligible_count: ineligible,
+      eligible_voter_count: this.state.election.manifest.roll.size - paper - ineligible,
     };
   }
 

@@ -24,7 +24,7 @@ function formatDuration(durationMs: number): string {
   return `${prefix}${(durationMs % 60_000) / 1000} s`;
 }
 
-function* formatSchedule({ schedule, availability }: Facts) {
+function* formatSchedule({ schedule, availability, cancellation }: Facts) {
   yield `Polls scheduled: ${formatPeriod(schedule.opening_time_ms, schedule.closing_time_ms)}`;
   for (const change of schedule.changes) {
     const period = formatPeriod(change.opening_time_ms, change.closing_time_ms);
@@ -36,8 +36,12 @@ function* formatSchedule({ schedule, availability }: Facts) {
     yield `Polls suspended: ${formatPeriod(start_time_ms, end_time_ms)}, ended by ${ended_by}`;
   }
   yield `Polls closed: ${formatTime(schedule.closed_time_ms)}`;
-  for (const { time_ms, log_index, embargo_time_ms } of schedule.embargo_extensions) {
-    yield `Embargo extended at ${formatTime(time_ms)} by log entry ${log_index}: until ${formatTime(embargo_time_ms)}`;
+  for (const { time_ms, log_index, embargo_time_ms, imposed } of schedule.embargo_extensions) {
+    yield `Embargo ${imposed ? "imposed" : "extended"} at ${formatTime(time_ms)} by log entry ${log_index}: until ${formatTime(embargo_time_ms)}`;
+  }
+  if (cancellation) {
+    const { time_ms, log_index, reason } = cancellation;
+    yield `CANCELLED at ${formatTime(time_ms)} by log entry ${log_index}: ${JSON.stringify(reason)}`;
   }
   const uptime = formatDuration(availability.uptime_ms);
   yield `Uptime while polls were open: ${uptime} of ${formatDuration(availability.scheduled_duration_ms)} scheduled`;
@@ -77,6 +81,10 @@ export function* formatFacts(facts: Facts): Generator<string> {
     yield `  First roll indexes with a repeated key: [${first_repeated_indexes.join(", ")}]`;
   }
   yield* formatSchedule(facts);
+  if (facts.revocations) {
+    const { paper_count, ineligible_count, eligible_voter_count } = facts.revocations;
+    yield `Revocations: ${paper_count} for paper, ${ineligible_count} ineligible; ${eligible_voter_count} eligible voters remain`;
+  }
   yield* formatReissues(facts);
   for (const { complainer, dealer, time_ms, log_index } of facts.late_complaints) {
     yield (

@@ -21,6 +21,13 @@ export function tryDecompressPoint(bytes: Uint8Array): Point | undefined {
   });
 }
 
+/** Returns the point whose x is `integer` mod p and that has the smaller y, if there is one. */
+export function tryLiftCoordinate(integer: bigint): Point | undefined {
+  const x = BASE_FIELD.toBytes(BASE_FIELD.create(integer));
+  const point = tryDecompressPoint(Uint8Array.of(2, ...x));
+  return point && 2n * point.y > BASE_FIELD.ORDER ? point.negate() : point;
+}
+
 export function readPoint(reader: ByteReader): Point {
   const point = tryDecompressPoint(reader.readBytes(POINT_BYTE_COUNT));
   requireCheck(point, "encoding", `invalid point before offset ${reader.offset}`);
@@ -34,6 +41,10 @@ export function decodeValue<T>(bytes: Uint8Array, readValue: (reader: ByteReader
   return value;
 }
 
+export function decodePoint(bytes: Uint8Array): Point {
+  return decodeValue(bytes, readPoint);
+}
+
 export function decodeRecords<T>(bytes: Uint8Array, readRecord: (reader: ByteReader) => T): T[] {
   const reader = new ByteReader(bytes);
   const records = [];
@@ -45,4 +56,12 @@ export function decodeRecords<T>(bytes: Uint8Array, readRecord: (reader: ByteRea
 export function decodeCiphertexts(bytes: Uint8Array): [Point[], Point[]] {
   const points = decodeRecords(bytes, readPoint);
   return [points.slice(0, points.length / 2), points.slice(points.length / 2)];
+}
+
+/** Returns the index of the first record that is no point, or is `O` although that is forbidden. */
+export function findInvalidRecord(input: { records: Uint8Array; isIdentityAllowed: boolean }) {
+  const index = decodeRecords(input.records, (reader) =>
+    tryDecompressPoint(reader.readBytes(POINT_BYTE_COUNT)),
+  ).findIndex((point) => !point || (point === IDENTITY && !input.isIdentityAllowed));
+  return index < 0 ? undefined : index;
 }

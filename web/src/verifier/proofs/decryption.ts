@@ -7,11 +7,11 @@ import {
   hex,
   requireCheck,
 } from "../../protocol/encoding";
-import { type Point, SCALAR_FIELD } from "../../protocol/group";
+import { encodePoint, type Point, SCALAR_FIELD } from "../../protocol/group";
 import type { Role } from "../election";
-import { type Failure, findFailure, runAsCheck } from "../failure";
+import { type Failure, findFailure } from "../failure";
 import { sumTerms, type Term, zipTerms } from "../math/multiplication";
-import { decodeCiphertexts, decodeRecords, decodeValue, readPoint } from "../math/points";
+import { decodePoint, decodeRecords, decodeValue, readPoint } from "../math/points";
 import {
   areSatisfied,
   requireBatchAgreement,
@@ -29,10 +29,20 @@ export interface AuthoredProof {
   proof: Uint8Array;
 }
 
+export interface WeightedSegment {
+  seed: Uint8Array;
+  startIndex: number;
+  records: Uint8Array;
+}
+
+/** Returns `sum of t_i·P_i` over a whole shard, for `t = exponents(seed)`. */
+type WeightedSum = (seed: Uint8Array) => Promise<Point | undefined>;
+
 export interface PlaintextsInput {
-  /** The shard's first points, then its second points. */
-  ciphertexts: Uint8Array;
-  plaintexts: Uint8Array;
+  /** The sealed list is accepted, so its points decode. */
+  sumFirstPoints: WeightedSum;
+  sumSecondPoints: WeightedSum;
+  sumPlaintexts: WeightedSum;
   claimHash: Uint8Array;
   aggregateShares: AuthoredProof[];
   thresholds: Record<Role, number>;
@@ -46,8 +56,11 @@ export interface PlaintextsVerdict {
 }
 
 export interface DecryptionShareInput extends AuthoredProof {
-  ciphertexts: Uint8Array;
-  share: Uint8Array;
+  sumFirstPoints: WeightedSum;
+  sumShare: WeightedSum;
+  /** SHA-256 of the shard's first and second points, and of the share's records. */
+  listHash: Uint8Array;
+  shareHash: Uint8Array;
 }
 
 export function readAggregateShare(reader: ByteReader) {
@@ -71,16 +84,19 @@ function buildInterpolationTerms(shares: { index: number; product: Point }[]): T
   });
 }
 
-export function checkPlaintexts(input: PlaintextsInput): PlaintextsVerdict {
-  const [firstPoints, secondPoints] = decodeCiphertexts(input.ciphertexts);
+export function sumWeightedSegment({ seed, startIndex, records }: WeightedSegment): Uint8Array {
+  const points = decodeRecords(records, readPoint);
+  return encodePoint(sumTerms(zipTerms(deriveExponents(seed, points.length, startIndex), points)));
+}
+
+export async function checkPlaintexts(input: PlaintextsInput): Promise<PlaintextsVerdict> {
   const seed = computeHash(encodeLabel("aggregate-weights"), input.claimHash);
-  const weights = deriveExponents(seed, firstPoints.length);
-  const base = sumTerms(zipTerms(weights, firstPoints));
+  const base = (await input.sumFirstPoints(seed))!;
 
   const shares = input.aggregateShares.map((share) => {
     const { product, proof } = decodeValue(share.proof, readAggregateShare);
     const context = computeHash(encodeLabel("aggregate-share"), share.authorHash, seed);
-    const publicKey = decodeValue(share.verificationKey, readPoint);
+    const publicKey = decodePoint(share.verificationKey);
     const equations = buildChaumPedersenEquations(proof, context, { publicKey, base, product });
     return { ...share, product, equations };
   });
@@ -103,39 +119,43 @@ export function checkPlaintexts(input: PlaintextsInput): PlaintextsVerdict {
     if (validShares.length < threshold) return { shareFailures, isProven: false };
     combination.push(...buildInterpolationTerms(validShares.slice(0, threshold)));
   }
+  const plaintextSum = await input.sumPlaintexts(seed);
+  const secondPointSum = (await input.sumSecondPoints(seed))!;
   const failure = findFailure(() => {
-    const plaintexts = runAsCheck("plaintexts.encoding", () =>
-      decodeRecords(input.plaintexts, readPoint),
-    );
-    const differences = plaintexts.map((point, index) => point.subtract(secondPoints[index]!));
+    requireCheck(plaintextSum, "plaintexts.encoding", "a record is not a point");
     requireEquation("plaintexts.aggregate", [
-      [1n, sumTerms(zipTerms(weights, differences))],
+      [1n, plaintextSum],
+      [-1n, secondPointSum],
       ...combination,
     ]);
   });
   return { shareFailures, isProven: !failure, failure };
 }
 
-export function verifyDecryptionShare(input: DecryptionShareInput): void {
+export async function checkDecryptionShare(
+  input: DecryptionShareInput,
+): Promise<Failure | undefined> {
   const { shareHash, proof } = decodeValue(input.proof, readDecryptionProof);
-  const sharePoints = runAsCheck("share.encoding", () => decodeRecords(input.share, readPoint));
-  requireCheck(
-    equalBytes(computeHash(input.share), shareHash),
-    "share.hash",
-    "the records do not hash to share_hash",
-  );
   const context = computeHash(
     encodeLabel("decryption-share"),
     input.authorHash,
     input.verificationKey,
-    computeHash(input.ciphertexts),
+    input.listHash,
     shareHash,
   );
-  const weights = deriveExponents(context, sharePoints.length);
-  const statement = {
-    publicKey: decodeValue(input.verificationKey, readPoint),
-    base: sumTerms(zipTerms(weights, decodeCiphertexts(input.ciphertexts)[0])),
-    product: sumTerms(zipTerms(weights, sharePoints)),
-  };
-  requireEquations("share.proof", buildChaumPedersenEquations(proof, context, statement));
+  const publicKey = decodePoint(input.verificationKey);
+  const base = (await input.sumFirstPoints(context))!;
+  const product = await input.sumShare(context);
+  return findFailure(() => {
+    requireCheck(product, "share.encoding", "a record is not a point");
+    requireCheck(
+      equalBytes(input.shareHash, shareHash),
+      "share.hash",
+      "the records do not hash to share_hash",
+    );
+    requireEquations(
+      "share.proof",
+      buildChaumPedersenEquations(proof, context, { publicKey, base, product }),
+    );
+  });
 }

@@ -1,8 +1,14 @@
 /** The PRG, the random oracle and the generators of docs/specification/proofs.md. */
 import { bytesToNumberBE } from "@noble/curves/utils.js";
-import { computeHash, concatBytes, encodeUint, hex } from "../../protocol/encoding";
+import {
+  computeHash,
+  concatBytes,
+  encodeUint,
+  HASH_BYTE_COUNT,
+  hex,
+} from "../../protocol/encoding";
 import type { Point } from "../../protocol/group";
-import { BASE_FIELD, tryDecompressPoint } from "../math/points";
+import { BASE_FIELD, tryLiftCoordinate } from "../math/points";
 import { type ByteTree, hashTree } from "./byte-tree";
 
 const STATISTICAL_BIT_COUNT = 100;
@@ -12,14 +18,16 @@ const GROUP_DESCRIPTION =
   "com.verificatum.arithm.ECqPGroup(P-256)::00000000020100000020636f6d2e766572696669636174756d" +
   "2e61726974686d2e4543715047726f75700100000005502d323536";
 
-/** Returns a function that gives the next draw of `bitCount` bits from PRG(seed). */
-function createPrg(seed: Uint8Array, bitCount: number): () => bigint {
+/** Returns a function that gives the next draw of `bitCount` bits, from draw `startIndex` on. */
+function createPrg(seed: Uint8Array, bitCount: number, startIndex = 0): () => bigint {
   const byteCount = Math.ceil(bitCount / 8);
-  let buffer: Uint8Array = new Uint8Array();
-  let counter = 0;
+  const startOffset = startIndex * byteCount;
+  let counter = Math.floor(startOffset / HASH_BYTE_COUNT);
+  const hashNextBlock = () => computeHash(seed, encodeUint(counter++, 4));
+  let buffer = hashNextBlock().subarray(startOffset % HASH_BYTE_COUNT);
   return () => {
     while (buffer.length < byteCount) {
-      buffer = concatBytes(buffer, computeHash(seed, encodeUint(counter++, 4)));
+      buffer = concatBytes(buffer, hashNextBlock());
     }
     const draw = bytesToNumberBE(buffer.subarray(0, byteCount));
     buffer = buffer.subarray(byteCount);
@@ -27,8 +35,8 @@ function createPrg(seed: Uint8Array, bitCount: number): () => bigint {
   };
 }
 
-export function deriveExponents(seed: Uint8Array, count: number): bigint[] {
-  return Array.from({ length: count }, createPrg(seed, EXPONENT_BIT_COUNT));
+export function deriveExponents(seed: Uint8Array, count: number, startIndex = 0): bigint[] {
+  return Array.from({ length: count }, createPrg(seed, EXPONENT_BIT_COUNT, startIndex));
 }
 
 export function computeRho(electionId: Uint8Array): Uint8Array {
@@ -64,9 +72,8 @@ export function deriveGenerators(rho: Uint8Array, count: number): Point[] {
   }
   const { drawInteger, generators } = cache;
   while (generators.length < count) {
-    const x = BASE_FIELD.toBytes(BASE_FIELD.create(drawInteger()));
-    const point = tryDecompressPoint(Uint8Array.of(2, ...x));
-    if (point) generators.push(2n * point.y < BASE_FIELD.ORDER ? point : point.negate());
+    const point = tryLiftCoordinate(drawInteger());
+    if (point) generators.push(point);
   }
   return generators.slice(0, count);
 }

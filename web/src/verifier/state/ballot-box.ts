@@ -6,11 +6,13 @@ import {
   encodeLabel,
   encodeUint,
   equalBytes,
+  HASH_BYTE_COUNT,
   hex,
   requireCheck,
+  VerificationError,
 } from "../../protocol/encoding";
 import { encodePoint, POINT_BYTE_COUNT } from "../../protocol/group";
-import { readHexHash } from "../board/blobs";
+import { ByteStringSet } from "../byte-string-set";
 import { type Election, isSignedByRegistrar } from "../election";
 import { runAsCheck } from "../failure";
 import { requireEquation } from "../proofs/equations";
@@ -18,60 +20,66 @@ import { sumPoints } from "../math/multiplication";
 import { readPoint } from "../math/points";
 import { buildSchnorrEquation, readSchnorrProof } from "../proofs/sigma";
 import type { Clock } from "./clock";
+import { CurrentBallots } from "./current-ballots";
 import type { EntryLocation } from "./trustee-entry";
 
-const NO_BALLOT_HASH = "00".repeat(32);
+const NO_BALLOT_HASH = new Uint8Array(HASH_BYTE_COUNT);
 const REVOTE_BURST_SIZE = 20;
 const MAXIMUM_REISSUE_COUNT = 15;
-
-interface CurrentBallot extends EntryLocation {
-  ciphertext: Uint8Array;
-  /** The specification's T. */
-  rateLimitTime: number;
-}
+const MAXIMUM_REGISTRAR_COUNT = 8;
+/** In the order of their encoding. */
+const REVOCATION_REASONS = ["paper", "ineligible"] as const;
 
 /** The credentials' keys and current ballots. Its maps are keyed by roll index. */
 export class BallotBox {
-  readonly currentBallots = new Map<number, CurrentBallot>();
+  readonly currentBallots: CurrentBallots;
+  readonly revocationCounts = { paper: 0, ineligible: 0 };
+  /** 1 for each revoked roll index. */
+  private readonly revocationFlags: Uint8Array;
   private readonly reissuedKeys = new Map<number, Uint8Array[]>();
-  private readonly ephemeralKeys = new Set<string>();
-  private readonly replacedHashes = new Set([NO_BALLOT_HASH]);
+  private readonly ephemeralKeys = new ByteStringSet(POINT_BYTE_COUNT);
+  private readonly replacedHashes = new ByteStringSet(HASH_BYTE_COUNT);
 
   constructor(
     private readonly election: Election,
     private readonly roll: Uint8Array,
     private readonly clock: Clock,
-  ) {}
+  ) {
+    this.currentBallots = new CurrentBallots(election.manifest.roll.size);
+    this.revocationFlags = new Uint8Array(election.manifest.roll.size);
+    this.replacedHashes.add(NO_BALLOT_HASH);
+  }
 
   /** Applies ballot rules 2 to 6. */
   applyBallot(ballot: Uint8Array, location: EntryLocation): void {
     const reader = new ByteReader(ballot);
     const rollIndex = reader.readUint(4);
     this.requireCurrentKey(rollIndex, reader.readBytes(POINT_BYTE_COUNT));
-    const current = this.currentBallots.get(rollIndex);
+    const current = this.currentBallots.getBallot(rollIndex);
     requireCheck(
       !current || this.election.manifest.revoting_allowed,
       "already_voted",
       `roll index ${rollIndex} has a ballot`,
     );
-    const replacedHash = readHexHash(reader);
+    const replacedHash = reader.readHash();
     const expectedHash = current?.entryHash ?? NO_BALLOT_HASH;
-    requireCheck(
-      replacedHash === expectedHash,
-      this.replacedHashes.has(replacedHash) ? "stale_replaced_hash" : "unknown_replaced_hash",
-      `the replaced hash is ${replacedHash}, expected ${expectedHash}`,
-    );
-    const ciphertext = new Uint8Array(reader.readBytes(2 * POINT_BYTE_COUNT));
-    const ephemeralKey = hex.encode(ciphertext.subarray(0, POINT_BYTE_COUNT));
-    requireCheck(
-      !this.ephemeralKeys.has(ephemeralKey),
-      "reused_ephemeral_key",
-      `an earlier ballot has the ephemeral key ${ephemeralKey}`,
-    );
+    if (!equalBytes(replacedHash, expectedHash)) {
+      throw new VerificationError(
+        this.replacedHashes.has(replacedHash) ? "stale_replaced_hash" : "unknown_replaced_hash",
+        `the replaced hash is ${hex.encode(replacedHash)}, expected ${hex.encode(expectedHash)}`,
+      );
+    }
+    const ciphertext = reader.readBytes(2 * POINT_BYTE_COUNT);
+    const ephemeralKey = ciphertext.subarray(0, POINT_BYTE_COUNT);
+    if (this.ephemeralKeys.has(ephemeralKey)) {
+      const detail = `an earlier ballot has the ephemeral key ${hex.encode(ephemeralKey)}`;
+      throw new VerificationError("reused_ephemeral_key", detail);
+    }
     const rateLimitTime = current ? this.advanceRateLimit(rollIndex, current.rateLimitTime) : 0;
     this.ephemeralKeys.add(ephemeralKey);
     this.replacedHashes.add(replacedHash);
-    this.currentBallots.set(rollIndex, { ...location, ciphertext, rateLimitTime });
+    const entryHash = hex.decode(location.entryHash);
+    this.currentBallots.setBallot(rollIndex, { ...location, entryHash, rateLimitTime }, ciphertext);
   }
 
   applyReissue(reader: ByteReader): void {
@@ -84,11 +92,7 @@ export class BallotBox {
       signature: reader.readBytes(SIGNATURE_BYTE_COUNT),
     }));
     reader.requireEnd();
-    requireCheck(
-      parts.length === manifest.registrars.length,
-      "invalid_signature",
-      `reissue.signature: the reissue has ${parts.length} parts, expected ${manifest.registrars.length}`,
-    );
+    this.requireRegistrarCount("reissue.signature", parts.length);
     parts.forEach(({ key, proof, signature }, index) => {
       const message = concatBytes(
         encodeLabel("reissue"),
@@ -127,15 +131,39 @@ export class BallotBox {
     this.reissuedKeys.set(rollIndex, [...keys, newKey]);
   }
 
-  /** Returns the cascade's input: the first points in roll order, then the second points. */
-  encodeInputList(): Uint8Array {
-    const ciphertexts = [...this.currentBallots]
-      .sort(([a], [b]) => a - b)
-      .map(([, ballot]) => ballot.ciphertext);
-    return Buffer.concat([
-      ...ciphertexts.map((ciphertext) => ciphertext.subarray(0, POINT_BYTE_COUNT)),
-      ...ciphertexts.map((ciphertext) => ciphertext.subarray(POINT_BYTE_COUNT)),
-    ]);
+  applyRevocation(reader: ByteReader): void {
+    const { id, manifest } = this.election;
+    const startOffset = reader.offset;
+    const rollIndex = reader.readUint(4);
+    const revokedKey = encodePoint(readPoint(reader));
+    const reason = REVOCATION_REASONS[reader.readUint(1)];
+    requireCheck(reason, "encoding", "expected the revocation reason 0 or 1");
+    const message = concatBytes(encodeLabel("revocation"), id, reader.copyBytesSince(startOffset));
+    const signatures = reader.readList(() => reader.readBytes(SIGNATURE_BYTE_COUNT));
+    reader.requireEnd();
+    this.requireRegistrarCount("revocation.signature", signatures.length);
+    signatures.forEach((signature, index) =>
+      requireCheck(
+        isSignedByRegistrar(manifest, index, signature, message),
+        "invalid_signature",
+        `revocation.signature: invalid signature of registrar ${index}`,
+      ),
+    );
+    this.requireCurrentKey(rollIndex, revokedKey);
+    requireCheck(
+      !this.currentBallots.getBallot(rollIndex),
+      "already_voted",
+      `roll index ${rollIndex} has a ballot`,
+    );
+    this.revocationFlags[rollIndex] = 1;
+    this.revocationCounts[reason]++;
+  }
+
+  private requireRegistrarCount(check: string, count: number): void {
+    const expectedCount = this.election.manifest.registrars.length;
+    const detail = `the entry has ${count} signatures, expected ${expectedCount}`;
+    requireCheck(count <= MAXIMUM_REGISTRAR_COUNT, "encoding", detail);
+    requireCheck(count === expectedCount, "invalid_signature", `${check}: ${detail}`);
   }
 
   /** Checks ballot rule 6 and returns the credential's next T. */
@@ -164,6 +192,11 @@ export class BallotBox {
       rollIndex < rollSize,
       "not_on_roll",
       `roll index ${rollIndex} is not below ${rollSize}`,
+    );
+    requireCheck(
+      !this.revocationFlags[rollIndex],
+      "revoked_index",
+      `roll index ${rollIndex} is revoked`,
     );
     const matches = this.listKeys(rollIndex).map((candidate) => equalBytes(candidate, key));
     requireCheck(

@@ -1,14 +1,17 @@
-import { equalBytes, requireCheck } from "../../protocol/encoding";
-import { POINT_BYTE_COUNT, SCALAR_FIELD } from "../../protocol/group";
-import { computeBlobId } from "../board/blobs";
-import type { Committee, Election, Trustee } from "../election";
+import { requireCheck } from "../../protocol/encoding";
+import { type Committee, type Election, hasCommitments, type Trustee } from "../election";
 import type { Clock } from "./clock";
 import { requireCurrentValue } from "./counter";
 import { Review } from "./review";
-import { requireDimensions, requireReplica, type TrusteeEntry } from "./trustee-entry";
+import {
+  requireShuffleFormat,
+  verifyCommitmentContent,
+  verifyReadyContent,
+  verifyShuffleContent,
+} from "./shuffle-format";
+import { requireReplica, type TrusteeEntry } from "./trustee-entry";
 import { Turns } from "./turns";
 
-const PROOF_RECORD_BYTE_COUNT = 130;
 const LAST_REGULAR_TURN = 2;
 const MAXIMUM_ATTEMPT = 100;
 const MAXIMUM_UNDECIDED_COUNT = 4;
@@ -44,13 +47,13 @@ export class Cascade {
     this.turns = new Turns(election);
   }
 
-  startMixing(inputList: Uint8Array): void {
-    this.currentListHash = computeBlobId(inputList, POINT_BYTE_COUNT);
-    this.ballotCount = inputList.length / (2 * POINT_BYTE_COUNT);
+  startMixing(inputHash: string, ballotCount: number): void {
+    this.currentListHash = inputHash;
+    this.ballotCount = ballotCount;
   }
 
   applyCommitment(entry: TrusteeEntry<"commitment">, closingTime: number): void {
-    const rollSize = this.election.manifest.roll.size;
+    requireShuffleFormat(this.election, entry);
     requireCheck(
       !this.commitments.has(entry.author),
       "duplicate",
@@ -62,13 +65,13 @@ export class Cascade {
       "premature",
       "commitments have ended",
     );
-    requireDimensions("commitment", entry.commitment, POINT_BYTE_COUNT, rollSize);
-    requireDimensions("proof", entry.proofRecords, PROOF_RECORD_BYTE_COUNT, rollSize);
+    verifyCommitmentContent(this.election, entry);
     this.commitments.set(entry.author, new Review(entry, this.election.weakQuorumSize));
   }
 
   applyReady(entry: TrusteeEntry<"ready">): void {
-    const { author, keepList } = entry;
+    const { author } = entry;
+    requireShuffleFormat(this.election, entry);
     requireCheck(this.currentListHash, "premature", "polls have not closed");
     this.requireUnsealed();
     const status = this.getStatus(author);
@@ -78,18 +81,12 @@ export class Cascade {
       `${author.name} is ${status}, expected absent`,
     );
     requireCheck(
-      this.commitments.get(author)?.decision === "accepted",
+      !hasCommitments(this.election) || this.commitments.get(author)?.decision === "accepted",
       "premature",
       `${author.name} has no accepted commitment`,
     );
     requireCurrentValue("attempt", entry.attempt, this.turns.getAttempt(author));
-    requireDimensions("keep list", keepList, 1, Math.ceil(this.election.manifest.roll.size / 8));
-    const expectedId = (this.readyEntries.get(author) ?? entry).keepList.id;
-    requireCheck(
-      keepList.id === expectedId,
-      "invalid_content",
-      `the keep list is ${keepList.id}, expected ${expectedId}`,
-    );
+    verifyReadyContent(this.election, entry, this.readyEntries.get(author));
     requireCheck(
       !entry.hasWaiver || (entry.attempt === 1 && this.turns.mayWaive(author)),
       "invalid_content",
@@ -101,6 +98,7 @@ export class Cascade {
 
   applyShuffle(entry: TrusteeEntry<"shuffle">): void {
     const { author, inputHash } = entry;
+    requireShuffleFormat(this.election, entry);
     const isRepeatable = this.isVoidable(author) && entry.attempt >= this.getLeaseAttempt(author);
     requireCheck(
       !this.shuffles.has(author),
@@ -116,19 +114,10 @@ export class Cascade {
       "invalid_content",
       `the input hash is ${inputHash}, expected ${leasedHash}`,
     );
-    const earlier =
-      this.voidedShuffles.find(
-        (voided) => voided.author === author && voided.inputHash === inputHash,
-      ) ?? entry;
-    requireCheck(
-      earlier.output.id === entry.output.id &&
-        earlier.reply.id === entry.reply.id &&
-        equalBytes(earlier.proof, entry.proof),
-      "invalid_content",
-      `the shuffle differs from that of the same input at log index ${earlier.logIndex}`,
+    const voidedEntry = this.voidedShuffles.find(
+      (voided) => voided.author === author && voided.inputHash === inputHash,
     );
-    requireDimensions("output", entry.output, POINT_BYTE_COUNT, 2 * this.ballotCount);
-    requireDimensions("reply", entry.reply, SCALAR_FIELD.BYTES, this.ballotCount);
+    verifyShuffleContent(this.election, this.ballotCount, entry, voidedEntry);
     const review = new Review(entry, this.election.weakQuorumSize);
     this.shuffles.set(author, review);
     this.undecidedShuffles.push(review);

@@ -16,6 +16,7 @@ import { BallotBox } from "./ballot-box";
 import { Cascade } from "./cascade";
 import { Ceremony } from "./ceremony";
 import { Clock, readTime } from "./clock";
+import type { InputList } from "./current-ballots";
 import { Decryption } from "./decryption";
 import { Schedule } from "./schedule";
 import { type EntryLocation, readTrusteeEntry, type TrusteeEntry } from "./trustee-entry";
@@ -28,7 +29,11 @@ const ENTRY_TYPES = {
   reschedule: 0x12,
   closeConfirmation: 0x13,
   embargoExtension: 0x14,
+  revocation: 0x15,
+  cancellation: 0x16,
 };
+/** Ready and Shuffle. */
+const TYPES_WITH_VERSION_2 = [0x24, 0x25];
 const BALLOT_BYTE_COUNT = 265;
 
 export class ElectionState {
@@ -40,9 +45,11 @@ export class ElectionState {
   readonly unverifiedBallots: LoggedBallot[] = [];
   /** Present once polls have opened. */
   electionKey?: Uint8Array;
+  /** Present once the cascade has started. */
+  inputList?: InputList;
   /** Present once the cascade is sealed and the embargo has ended. */
   decryption?: Decryption;
-  outcome?: "certified" | "too_few_ballots";
+  outcome?: "certified" | "too_few_ballots" | "cancelled";
   private firstEntryHash?: string;
   readonly clock: Clock;
   readonly schedule: Schedule;
@@ -64,6 +71,7 @@ export class ElectionState {
   applyEntry(entry: Uint8Array, location: EntryLocation): void {
     const hadClosed = this.schedule.hasClosed;
     this.dispatchEntry(new ByteReader(entry), location);
+    if (this.outcome === "cancelled") return;
     if (this.schedule.hasClosed && !hadClosed) this.closePolls();
     this.firstEntryHash ??= location.entryHash;
     this.cascade.advanceSchedule();
@@ -71,7 +79,7 @@ export class ElectionState {
     this.decryption ??= new Decryption(
       this.election,
       this.cascade.currentListHash!,
-      this.ballotBox.currentBallots.size,
+      this.ballotBox.currentBallots.count,
     );
     if (this.decryption.certifiedTotals) this.outcome = "certified";
   }
@@ -86,7 +94,11 @@ export class ElectionState {
     );
     if (type === ENTRY_TYPES.rejoinNonce) return this.verifyRejoinNonce(reader);
     const version = reader.readUint(1);
-    requireCheck(version === 1, "encoding", `the format version is ${version}, expected 1`);
+    requireCheck(
+      version === 1 || (version === 2 && TYPES_WITH_VERSION_2.includes(type)),
+      "encoding",
+      `entry type ${type} has no format version ${version}`,
+    );
     switch (type) {
       case ENTRY_TYPES.ballot:
         return this.applyBallot(reader, location);
@@ -98,14 +110,39 @@ export class ElectionState {
       case ENTRY_TYPES.closeConfirmation:
         return this.schedule.applyCloseConfirmation(reader);
       case ENTRY_TYPES.embargoExtension:
-        return this.schedule.applyEmbargoExtension(
-          reader,
-          Boolean(this.decryption ?? this.outcome),
-        );
+        return this.schedule.applyEmbargoExtension(reader, this.areOrdersObsolete());
+      case ENTRY_TYPES.revocation:
+        this.requireCourtOrders(type);
+        this.schedule.requireNotClosed();
+        return this.ballotBox.applyRevocation(reader);
+      case ENTRY_TYPES.cancellation:
+        this.requireCourtOrders(type);
+        this.schedule.applyCancellation(reader, this.areOrdersObsolete());
+        this.outcome = "cancelled";
+        return;
     }
-    const entry = readTrusteeEntry(this.election, this.firstEntryHash, type, reader, location);
+    const entry = readTrusteeEntry(
+      this.election,
+      this.firstEntryHash,
+      { type, version },
+      reader,
+      location,
+    );
     this.applyTrusteeEntry(entry);
     this.storedBlobs.push(...entry.storedBlobs);
+  }
+
+  private requireCourtOrders(type: number): void {
+    requireCheck(
+      this.election.rules.hasCourtOrders,
+      "encoding",
+      `entry type ${type} is unknown in this manifest version`,
+    );
+  }
+
+  /** Tells whether the election has an outcome, or a decryption share may have been released. */
+  private areOrdersObsolete(): boolean {
+    return Boolean(this.decryption ?? this.outcome);
   }
 
   private applyTick(reader: ByteReader): void {
@@ -113,6 +150,7 @@ export class ElectionState {
     reader.requireEnd();
     const addedUptime = this.clock.applyTick(tickTime);
     const { schedule } = this;
+    if (this.outcome === "cancelled") return;
     if (schedule.hasClosed) return this.cascade.applyTick(addedUptime);
     const ceremonies = Object.values(this.ceremonies);
     schedule.applyTick(ceremonies.every(({ step }) => step === "confirmed"));
@@ -126,10 +164,12 @@ export class ElectionState {
   }
 
   private closePolls(): void {
-    if (this.ballotBox.currentBallots.size < this.election.manifest.minimum_ballot_count) {
+    const { currentBallots } = this.ballotBox;
+    if (currentBallots.count < this.election.manifest.minimum_ballot_count) {
       this.outcome = "too_few_ballots";
     } else {
-      this.cascade.startMixing(this.ballotBox.encodeInputList());
+      this.inputList = currentBallots.createInputList();
+      this.cascade.startMixing(this.inputList.hash, currentBallots.count);
     }
   }
 

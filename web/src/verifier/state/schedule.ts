@@ -1,4 +1,11 @@
-import { type ByteReader, concatBytes, encodeLabel, requireCheck } from "../../protocol/encoding";
+import { isUtf8 } from "node:buffer";
+import {
+  type ByteReader,
+  concatBytes,
+  decodeUtf8,
+  encodeLabel,
+  requireCheck,
+} from "../../protocol/encoding";
 import type { Election } from "../election";
 import { isSignedByQuorum, readSignatures } from "../signatures";
 import { parseEpochMs } from "../time";
@@ -6,6 +13,7 @@ import { type Clock, readTime } from "./clock";
 import { requireCurrentValue } from "./counter";
 
 const MAXIMUM_RESCHEDULE_COUNT = 1000;
+const MAXIMUM_REASON_BYTE_COUNT = 1000;
 const YEAR_10000_MS = Date.UTC(10_000, 0);
 
 /** The polling times, and whether polls are open. */
@@ -80,15 +88,20 @@ export class Schedule {
     this.requireNotClosed();
     requireCurrentValue("sequence number", sequenceNumber, this.rescheduleCount);
     const { rehearsal } = this.election.manifest;
-    const isPostponement = openingTime === this.openingTime && closingTime > this.closingTime;
+    const delayMs = openingTime - this.openingTime;
+    const extensionMs = closingTime - this.closingTime;
+    const mayMoveOpening =
+      this.election.rules.hasCourtOrders && delayMs > 0 && delayMs <= extensionMs;
+    const isPostponement = extensionMs > 0 && (delayMs === 0 || mayMoveOpening);
     requireCheck(
       isPostponement || rehearsal,
       "invalid_content",
       `polling times ${openingTime} to ${closingTime} cannot replace ${this.openingTime} to ${this.closingTime}`,
     );
+    requireCheck(rehearsal || delayMs === 0 || !this.hasOpened, "obsolete", "polls have opened");
     const hasPassed = closingTime <= this.clock.time;
     requireCheck(rehearsal || !hasPassed, "obsolete", `the closing time ${closingTime} has passed`);
-    if (this.embargoTime > 0) this.embargoTime += Math.max(0, closingTime - this.closingTime);
+    if (this.embargoTime > 0) this.embargoTime += Math.max(0, extensionMs);
     this.rescheduleCount++;
     this.openingTime = openingTime;
     this.closingTime = closingTime;
@@ -114,8 +127,9 @@ export class Schedule {
     const embargoTime = Number(readTime(reader));
     this.verifyQuorum("embargo-extension", reader, startOffset);
     requireCheck(!isObsolete, "obsolete", "the embargo has ended");
+    const { hasCourtOrders } = this.election.rules;
     requireCheck(
-      this.embargoTime > 0 && embargoTime < YEAR_10000_MS,
+      (this.embargoTime > 0 || hasCourtOrders) && embargoTime < YEAR_10000_MS,
       "invalid_content",
       "the election has no embargo, or the time is after the year 9999",
     );
@@ -124,7 +138,31 @@ export class Schedule {
       "obsolete",
       `the embargo already lasts until ${this.embargoTime}`,
     );
+    requireCheck(
+      !hasCourtOrders || embargoTime > this.clock.time,
+      "obsolete",
+      `the embargo time ${embargoTime} has passed`,
+    );
     this.embargoTime = embargoTime;
+  }
+
+  applyCancellation(reader: ByteReader, isObsolete: boolean): void {
+    const startOffset = reader.offset;
+    const reason = reader.readBytes(reader.readUint(2));
+    requireCheck(
+      reason.length <= MAXIMUM_REASON_BYTE_COUNT &&
+        isUtf8(reason) &&
+        /^\P{Cc}+$/u.test(decodeUtf8(reason)),
+      "encoding",
+      `expected a reason of 1 to ${MAXIMUM_REASON_BYTE_COUNT} bytes of UTF-8 without a control character`,
+    );
+    this.verifyQuorum("cancellation", reader, startOffset);
+    requireCheck(
+      !isObsolete,
+      "obsolete",
+      "the election has an outcome, or its decryption has begun",
+    );
+    this.hasClosed = true;
   }
 
   /** Reads the signatures that end the entry, which cover its bytes from `startOffset`. */

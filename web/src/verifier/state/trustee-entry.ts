@@ -19,13 +19,19 @@ import { type Election, ROLES, type Trustee } from "../election";
 import { readCommitmentProof } from "../proofs/commitment";
 import { readAggregateShare, readDecryptionProof } from "../proofs/decryption";
 import { readComplaint, readDeal } from "../proofs/key-generation";
-import { readShuffleProof } from "../proofs/shuffle";
+import { readShuffleProof } from "../proofs/terelius-wikstrom-shuffle";
 import { readVerifiableShare } from "../proofs/verifiable-share";
 import { isSignedBy, isSignedByQuorum, readSignatures } from "../signatures";
 
+const SALT_BYTE_COUNT = 32;
 const SUBJECTS = ["commitment", "shuffle"] as const;
 
 type Body = ReturnType<typeof readBody>;
+
+interface EntryFormat {
+  type: number;
+  version: number;
+}
 
 export interface EntryLocation {
   logIndex: number;
@@ -88,7 +94,7 @@ export type Totals = ReturnType<typeof readTotals>;
 
 function readBody(
   election: Election,
-  type: number,
+  { type, version }: EntryFormat,
   reader: ByteReader,
   readBlob: () => BlobReference,
 ) {
@@ -115,7 +121,7 @@ function readBody(
         type: "ready",
         hasWaiver: reader.readOptional(() => true) ?? false,
         attempt: reader.readUint(1),
-        keepList: readBlob(),
+        keepList: version === 1 ? readBlob() : undefined,
       } as const;
     case 0x25:
       return {
@@ -123,8 +129,10 @@ function readBody(
         attempt: reader.readUint(2),
         inputHash: readHexHash(reader),
         output: readBlob(),
-        reply: readBlob(),
-        proof: readProofBytes(reader, readShuffleProof),
+        /** The reply in version 1, and the whole proof in version 2. */
+        proofBlob: readBlob(),
+        inlineProof: version === 1 ? readProofBytes(reader, readShuffleProof) : undefined,
+        salt: version === 1 ? undefined : reader.readBytes(SALT_BYTE_COUNT),
       } as const;
     case 0x26:
       return { type: "verdict", ...readVerdict(election, reader) } as const;
@@ -173,13 +181,13 @@ function readBody(
 export function readTrusteeEntry(
   election: Election,
   firstEntryHash: string,
-  type: number,
+  format: EntryFormat,
   reader: ByteReader,
   location: EntryLocation,
 ): TrusteeEntry {
   const author = readTrustee(election, reader);
   const acknowledgements = new Map<BlobReference, ReplicaSignature[]>();
-  const body = readBody(election, type, reader, () => {
+  const body = readBody(election, format, reader, () => {
     const reference = readBlobReference(reader);
     acknowledgements.set(reference, readSignatures(reader));
     return reference;

@@ -1,20 +1,32 @@
 /** The expensive checks. Their inputs and results are plain data, so any thread can run them. */
-import { findFailure } from "../failure";
+import { catchFailure, findFailure } from "../failure";
+import { findInvalidRecord } from "../math/points";
+import { countAnswers } from "../proofs/answer-counts";
 import { findInvalidBallot } from "../proofs/ballots";
-import { type CommitmentInput, verifyCommitment } from "../proofs/commitment";
+import { type ArgumentsInput, verifyArguments } from "../proofs/bayer-groth/arguments";
 import {
-  checkPlaintexts,
-  type DecryptionShareInput,
-  verifyDecryptionShare,
-} from "../proofs/decryption";
-import { type ShuffleInput, verifyShuffle } from "../proofs/shuffle";
+  type ListSegment,
+  type OpeningRow,
+  sumListSegment,
+  verifyBaseOpening,
+} from "../proofs/bayer-groth/multi-exponentiation";
+import { type CommitmentInput, verifyCommitment } from "../proofs/commitment";
+import { sumWeightedSegment, type WeightedSegment } from "../proofs/decryption";
+import { type ShuffleInput, verifyShuffle } from "../proofs/terelius-wikstrom-shuffle";
+
+/** One chunk of a list of points. */
+export const SEGMENT_LENGTH = 2 ** 14;
 
 const TASKS = {
+  invalidPoint: findInvalidRecord,
   ballots: findInvalidBallot,
   commitment: (input: CommitmentInput) => findFailure(() => verifyCommitment(input)),
   shuffle: (input: ShuffleInput) => findFailure(() => verifyShuffle(input)),
-  plaintexts: checkPlaintexts,
-  decryptionShare: (input: DecryptionShareInput) => findFailure(() => verifyDecryptionShare(input)),
+  shuffleArguments: (input: ArgumentsInput) => catchFailure(() => verifyArguments(input)),
+  baseOpening: (row: OpeningRow) => findFailure(() => verifyBaseOpening(row)),
+  listSegment: (segment: ListSegment) => catchFailure(() => sumListSegment(segment)),
+  weightedSum: (segment: WeightedSegment) => catchFailure(() => sumWeightedSegment(segment)),
+  answerCounts: countAnswers,
 };
 
 export type TaskName = keyof typeof TASKS;
@@ -23,10 +35,13 @@ export type TaskResult<Name extends TaskName> = ReturnType<(typeof TASKS)[Name]>
 
 export interface TaskRunner {
   readonly threadCount: number;
+  /** The most records of one list that one task receives. */
+  readonly segmentLength: number;
   runTask<Name extends TaskName>(name: Name, input: TaskInput<Name>): Promise<TaskResult<Name>>;
 }
 
 export const CURRENT_THREAD_RUNNER: TaskRunner = {
   threadCount: 1,
+  segmentLength: SEGMENT_LENGTH,
   runTask: async (name, input) => TASKS[name](input as never) as never,
 };

@@ -3,6 +3,7 @@ import { type MessagePort, Worker } from "node:worker_threads";
 import { VerificationError } from "../../protocol/encoding";
 import {
   CURRENT_THREAD_RUNNER,
+  SEGMENT_LENGTH,
   type TaskInput,
   type TaskName,
   type TaskResult,
@@ -13,6 +14,7 @@ export const WORKER_HEAP_MIB = 2048;
 
 /** Starts workers on demand. In a worker, `scriptUrl` must call `serveTasks`. */
 export class WorkerPool implements TaskRunner {
+  readonly segmentLength = SEGMENT_LENGTH;
   private readonly workers: Worker[] = [];
   private readonly idleWorkers: Worker[] = [];
   private readonly waiters: ((worker: Worker) => void)[] = [];

@@ -1,24 +1,32 @@
 /** Verifies the decryption of the sealed list, and recomputes the totals. */
+import { createHash } from "node:crypto";
 import { isDeepStrictEqual } from "node:util";
-import { concatBytes, hex } from "../../protocol/encoding";
-import { decodeAnswers } from "../../protocol/answers";
-import { encodePoint, POINT_BYTE_COUNT } from "../../protocol/group";
-import type { Election } from "../../protocol/manifest";
-import { readBlob } from "../board/blobs";
+import { hex } from "../../protocol/encoding";
+import { encodePoint } from "../../protocol/group";
+import { openBlob } from "../board/blobs";
+import {
+  type CiphertextLists,
+  readSegments,
+  type RecordList,
+  sliceRecords,
+  splitCiphertexts,
+} from "../board/records";
 import type { Trustee } from "../election";
 import { EntryError, formatTrustees } from "../failure";
-import type { AuthoredProof } from "../proofs/decryption";
+import { type AuthoredProof, checkDecryptionShare, checkPlaintexts } from "../proofs/decryption";
 import { evaluateCommitments } from "../proofs/key-generation";
 import type { Decryption } from "../state/decryption";
 import type { ElectionState } from "../state/election-state";
 import type { Totals } from "../state/trustee-entry";
-import { mapConcurrently } from "../threads/pipeline";
+import { sumWeightedPoints } from "../threads/segments";
+import { SEGMENT_LENGTH } from "../threads/tasks";
 import { createMisconductList, type TranscriptContext } from "./context";
-import { readList } from "./mixing";
+import { openList } from "./mixing";
+import { computeTotals, describeDifferences } from "./totals";
 
 interface CountingContext extends TranscriptContext {
   decryption: Decryption;
-  sealedList: Uint8Array;
+  sealedList: RecordList;
   verificationKeys: Map<Trustee, Uint8Array>;
 }
 
@@ -42,24 +50,37 @@ function attachAuthor(context: CountingContext, author: Trustee, proof: Uint8Arr
   return { role: committee.role, index, authorHash, verificationKey, proof };
 }
 
-function extractShard({ decryption, sealedList }: CountingContext, shardIndex: number): Uint8Array {
-  const start = decryption.getShardStart(shardIndex) * POINT_BYTE_COUNT;
-  const end = decryption.getShardStart(shardIndex + 1) * POINT_BYTE_COUNT;
-  const secondPoints = sealedList.subarray(sealedList.length / 2);
-  return concatBytes(sealedList.subarray(start, end), secondPoints.subarray(start, end));
+function selectShard(
+  { decryption, sealedList }: CountingContext,
+  shardIndex: number,
+): CiphertextLists {
+  const startIndex = decryption.getShardStart(shardIndex);
+  const endIndex = decryption.getShardStart(shardIndex + 1);
+  const [first, second] = splitCiphertexts(sealedList);
+  return [sliceRecords(first, startIndex, endIndex), sliceRecords(second, startIndex, endIndex)];
+}
+
+async function hashRecords(...lists: RecordList[]): Promise<Uint8Array> {
+  const hash = createHash("sha256");
+  for (const list of lists) {
+    for await (const { records } of readSegments(list, SEGMENT_LENGTH)) hash.update(records);
+  }
+  return hash.digest();
 }
 
 async function evaluateAccusations(context: CountingContext): Promise<void> {
   const { source, runner, decryption, reportMisconduct } = context;
-  const results = mapConcurrently(decryption.accusations, runner.threadCount, async (accusation) =>
-    runner.runTask("decryptionShare", {
-      ...attachAuthor(context, accusation.accused, accusation.shareProof),
-      ciphertexts: extractShard(context, accusation.shardIndex),
-      share: await readBlob(source, accusation.share),
-    }),
-  );
-  for await (const [accusation, failure] of results) {
+  for (const accusation of decryption.accusations) {
     const { accused, shareLogIndex, shardIndex } = accusation;
+    const [first, second] = selectShard(context, shardIndex);
+    const share = await openBlob(source, accusation.share);
+    const failure = await checkDecryptionShare({
+      ...attachAuthor(context, accused, accusation.shareProof),
+      sumFirstPoints: (seed) => sumWeightedPoints(runner, first, seed),
+      sumShare: (seed) => sumWeightedPoints(runner, share, seed),
+      listHash: await hashRecords(first, second),
+      shareHash: await hashRecords(share),
+    });
     const detail = `shard ${shardIndex} of the share of ${accused.name} is valid`;
     if (failure) reportMisconduct({ author: accused, logIndex: shareLogIndex }, failure);
     else reportMisconduct(accusation, { check: "accusation.false", detail });
@@ -67,29 +88,28 @@ async function evaluateAccusations(context: CountingContext): Promise<void> {
 }
 
 /** Returns the proven plaintexts by shard index. */
-async function verifyPlaintexts(context: CountingContext): Promise<Map<number, Uint8Array>> {
+async function verifyPlaintexts(context: CountingContext): Promise<Map<number, RecordList>> {
   const { source, runner, decryption, reportMisconduct } = context;
   const { mixer, replica } = context.state.election.committees;
-  const results = mapConcurrently(decryption.claims, runner.threadCount, async (claim) => {
-    const plaintexts = await readBlob(source, claim.entry.plaintexts);
-    const verdict = await runner.runTask("plaintexts", {
-      ciphertexts: extractShard(context, claim.entry.shardIndex),
-      plaintexts,
-      claimHash: hex.decode(claim.entry.entryHash),
-      aggregateShares: claim.aggregateShares.map(({ author, proof }) =>
+  const provenShards = new Map<number, RecordList>();
+  const provenBlobIds = new Map<number, string>();
+  let doneCount = 0;
+  for (const { entry, aggregateShares } of decryption.claims) {
+    const [first, second] = selectShard(context, entry.shardIndex);
+    const plaintexts = await openBlob(source, entry.plaintexts);
+    const verdict = await checkPlaintexts({
+      sumFirstPoints: (seed) => sumWeightedPoints(runner, first, seed),
+      sumSecondPoints: (seed) => sumWeightedPoints(runner, second, seed),
+      sumPlaintexts: (seed) => sumWeightedPoints(runner, plaintexts, seed),
+      claimHash: hex.decode(entry.entryHash),
+      aggregateShares: aggregateShares.map(({ author, proof }) =>
         attachAuthor(context, author, proof),
       ),
       thresholds: { mixer: mixer.threshold, replica: replica.threshold },
     });
-    return { ...verdict, plaintexts };
-  });
-  const provenShards = new Map<number, Uint8Array>();
-  const provenBlobIds = new Map<number, string>();
-  let doneCount = 0;
-  for await (const [{ entry, aggregateShares }, verdict] of results) {
     if (verdict.failure) reportMisconduct(entry, verdict.failure);
     if (verdict.isProven) {
-      provenShards.set(entry.shardIndex, verdict.plaintexts);
+      provenShards.set(entry.shardIndex, plaintexts);
       provenBlobIds.set(entry.shardIndex, entry.plaintexts.id);
     }
     for (const [index, failure] of verdict.shareFailures.entries()) {
@@ -108,52 +128,13 @@ async function verifyPlaintexts(context: CountingContext): Promise<Map<number, U
   return provenShards;
 }
 
-function countAnswers(election: Election, plaintexts: Uint8Array): Totals {
-  const { questions } = election.manifest;
-  const counts = questions.map(({ choices }) => [0, ...choices.map(() => 0)]);
-  let invalidCount = 0;
-  for (let offset = 0; offset < plaintexts.length; offset += POINT_BYTE_COUNT) {
-    const answers = decodeAnswers(election, plaintexts.subarray(offset, offset + POINT_BYTE_COUNT));
-    if (answers) answers.forEach((answer, index) => counts[index]![answer]!++);
-    else invalidCount++;
-  }
-  return {
-    ballotCount: plaintexts.length / POINT_BYTE_COUNT,
-    invalidCount,
-    questions: counts.map(([blankTotal, ...choiceTotals]) => ({
-      choiceTotals,
-      blankTotal: blankTotal!,
-    })),
-  };
-}
-
-function listTotals({ manifest }: Election, totals: Totals): Map<string, number> {
-  const counts = new Map([["invalid", totals.invalidCount]]);
-  for (const [questionIndex, { id, choices }] of manifest.questions.entries()) {
-    const { choiceTotals, blankTotal } = totals.questions[questionIndex]!;
-    for (const [index, choice] of choices.entries()) {
-      counts.set(`for ${choice.id} in question ${id}`, choiceTotals[index]!);
-    }
-    counts.set(`blank in question ${id}`, blankTotal);
-  }
-  return counts;
-}
-
-function describeDifferences(election: Election, posted: Totals, proven: Totals): string {
-  const postedCounts = listTotals(election, posted);
-  const differences = [...listTotals(election, proven)]
-    .filter(([name, count]) => count !== postedCounts.get(name))
-    .map(([name, count]) => `${count} ${name}, not ${postedCounts.get(name)}`);
-  return `the plaintexts give ${differences.join("; ")}`;
-}
-
 /** Reports the false entries after the seal. Totals are judged once every shard is proven. */
 export async function checkDecryption(transcript: TranscriptContext, decryption: Decryption) {
   const { election } = transcript.state;
   const context = {
     ...transcript,
     decryption,
-    sealedList: await readList(transcript, transcript.state.cascade.currentListHash!),
+    sealedList: await openList(transcript, transcript.state.cascade.currentListHash!),
     verificationKeys: computeVerificationKeys(transcript.state),
   };
   await evaluateAccusations(context);
@@ -161,7 +142,7 @@ export async function checkDecryption(transcript: TranscriptContext, decryption:
   const shardIndexes = [...Array(decryption.shardCount).keys()];
   const unprovenIndexes = shardIndexes.filter((index) => !shards.has(index));
   if (unprovenIndexes.length > 0) return { unprovenIndexes };
-  const totals = countAnswers(election, concatBytes(...shards.values()));
+  const totals = await computeTotals(transcript.runner, election, [...shards.values()]);
   for (const result of decryption.results) {
     if (isDeepStrictEqual(result.totals, totals)) continue;
     transcript.reportMisconduct(result, {

@@ -1,49 +1,84 @@
 /** Verifies every commitment and shuffle, and compares the results with the replicas' verdicts. */
-import { readBlob } from "../board/blobs";
-import { EntryError, type Failure, findFailure, formatTrustees } from "../failure";
-import { decodeCiphertexts } from "../math/points";
+import { hex } from "../../protocol/encoding";
+import { openBlob, readBlob } from "../board/blobs";
+import { readAllRecords, type RecordList } from "../board/records";
+import { hasCommitments } from "../election";
+import { EntryError, type Failure, formatTrustees } from "../failure";
+import { computeDimensions } from "../proofs/bayer-groth/dimensions";
 import type { Review } from "../state/review";
 import type { TrusteeEntry } from "../state/trustee-entry";
 import { mapConcurrently } from "../threads/pipeline";
+import { findInvalidPoint } from "../threads/segments";
+import { checkBayerGrothShuffle } from "./bayer-groth";
 import { createMisconduct, type TranscriptContext } from "./context";
 
 /** Returns a logged output, or else the cascade's input. */
-export async function readList(
+export async function openList(
   { source, state }: TranscriptContext,
   listHash: string,
-): Promise<Uint8Array> {
+): Promise<RecordList> {
   const { shuffles, voidedShuffles } = state.cascade;
   const entries = [...[...shuffles.values()].map(({ entry }) => entry), ...voidedShuffles];
   const blob = entries.find(({ output }) => output.id === listHash)?.output;
-  return blob ? readBlob(source, blob) : state.ballotBox.encodeInputList();
+  return blob ? openBlob(source, blob) : state.inputList!;
+}
+
+async function checkShuffle(
+  context: TranscriptContext,
+  entry: TrusteeEntry<"shuffle">,
+): Promise<Failure | undefined> {
+  const { source, runner, state } = context;
+  const { author, inputHash } = entry;
+  const { id: electionId, rules } = state.election;
+  const electionKey = state.electionKey!;
+  const input = await openList(context, inputHash);
+  if (rules.shuffle.proof === "bayer-groth") {
+    return checkBayerGrothShuffle(runner, {
+      statement: {
+        electionId,
+        electionKey,
+        authorHash: author.authorHash,
+        dimensions: computeDimensions(input.recordCount / 2, rules.shuffle.round_limit),
+        inputHash: hex.decode(inputHash),
+        outputHash: hex.decode(entry.output.id),
+      },
+      input,
+      output: await openBlob(source, entry.output),
+      proof: await openBlob(source, entry.proofBlob),
+    });
+  }
+  return runner.runTask("shuffle", {
+    electionId,
+    electionKey,
+    commitment: await readBlob(source, state.cascade.commitments.get(author)!.entry.commitment),
+    keepList: await readBlob(source, state.cascade.readyEntries.get(author)!.keepList!),
+    inputList: await readAllRecords(input),
+    outputList: await readBlob(source, entry.output),
+    reply: await readBlob(source, entry.proofBlob),
+    proof: entry.inlineProof!,
+  });
 }
 
 async function checkProof(
   context: TranscriptContext,
   entry: TrusteeEntry<"commitment" | "shuffle">,
 ): Promise<Failure | undefined> {
+  if (entry.type === "shuffle") return checkShuffle(context, entry);
   const { source, runner, state } = context;
-  const { author, proof } = entry;
-  const electionId = state.election.id;
-  if (entry.type === "commitment") {
-    return runner.runTask("commitment", {
-      electionId,
-      authorHash: author.authorHash,
-      commitment: await readBlob(source, entry.commitment),
-      proofRecords: await readBlob(source, entry.proofRecords),
-      proof,
-    });
-  }
-  return runner.runTask("shuffle", {
-    electionId,
-    electionKey: state.electionKey!,
-    commitment: await readBlob(source, state.cascade.commitments.get(author)!.entry.commitment),
-    keepList: await readBlob(source, state.cascade.readyEntries.get(author)!.keepList),
-    inputList: await readList(context, entry.inputHash),
-    outputList: await readBlob(source, entry.output),
-    reply: await readBlob(source, entry.reply),
-    proof,
+  return runner.runTask("commitment", {
+    electionId: state.election.id,
+    authorHash: entry.author.authorHash,
+    commitment: await readBlob(source, entry.commitment),
+    proofRecords: await readBlob(source, entry.proofRecords),
+    proof: entry.proof,
   });
+}
+
+/** Returns how many proofs occupy all threads. More of them would only hold more memory. */
+function getProofConcurrency({ state, runner }: TranscriptContext): number {
+  if (hasCommitments(state.election)) return runner.threadCount;
+  const segmentCount = Math.ceil(state.ballotBox.currentBallots.count / runner.segmentLength);
+  return Math.ceil(runner.threadCount / Math.max(1, segmentCount));
 }
 
 /** Returns the author if the entry is invalid, and each replica whose verdict is false. */
@@ -82,14 +117,16 @@ function compareVerdicts(
 }
 
 /** An input that does not decode makes an accepting verdict false, but is not the author's fault. */
-async function checkVoidedShuffle(
+async function checkUndecidedShuffle(
   context: TranscriptContext,
   review: Review<"shuffle">,
 ): Promise<void> {
   const { entry } = review;
-  const failure = await checkProof(context, entry);
-  const inputList = failure && (await readList(context, entry.inputHash));
-  const isInputInvalid = inputList && findFailure(() => decodeCiphertexts(inputList));
+  const failure = await checkShuffle(context, entry);
+  const inputList = failure && (await openList(context, entry.inputHash));
+  const isInputInvalid =
+    inputList &&
+    (await findInvalidPoint(context.runner, inputList, { isIdentityAllowed: true })) !== undefined;
   for (const item of judgeReview(review, failure).misconduct) {
     if (!isInputInvalid || item.logIndex !== entry.logIndex) context.reportMisconduct(item, item);
   }
@@ -99,8 +136,15 @@ async function checkVoidedShuffle(
 export async function verifyMixing(context: TranscriptContext): Promise<number> {
   const { commitments, shuffles, voidedReviews } = context.state.cascade;
   // A shuffle's commitment is accepted, so an invalid one fails the run before the shuffle's turn.
-  const reviews = [...commitments.values(), ...shuffles.values()];
-  const results = mapConcurrently(reviews, context.runner.threadCount, ({ entry }) =>
+  const reviews = [
+    ...commitments.values(),
+    ...[...shuffles.values()].filter(({ decision }) => decision !== "undecided"),
+  ];
+  const undecidedReviews = [
+    ...voidedReviews,
+    ...[...shuffles.values()].filter(({ decision }) => decision === "undecided"),
+  ];
+  const results = mapConcurrently(reviews, getProofConcurrency(context), ({ entry }) =>
     checkProof(context, entry),
   );
   let doneCount = 0;
@@ -108,6 +152,6 @@ export async function verifyMixing(context: TranscriptContext): Promise<number> 
     compareVerdicts(context, review, failure);
     context.reportProgress("commitments and shuffles", ++doneCount, reviews.length);
   }
-  for (const review of voidedReviews) await checkVoidedShuffle(context, review);
-  return reviews.length + voidedReviews.length;
+  for (const review of undecidedReviews) await checkUndecidedShuffle(context, review);
+  return reviews.length + undecidedReviews.length;
 }

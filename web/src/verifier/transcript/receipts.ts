@@ -41,7 +41,7 @@ export async function verifyReceipt(
     "log.fork",
     `the board does not have the ballot of ${file} at log index ${logIndex}`,
   );
-  if (state.ballotBox.currentBallots.get(ballot.rollIndex)!.logIndex !== logIndex) {
+  if (state.ballotBox.currentBallots.getBallot(ballot.rollIndex)!.logIndex !== logIndex) {
     return { file, status: "replaced" };
   }
   return { file, status: state.outcome === "certified" ? "counted" : "not_counted" };

@@ -3,7 +3,6 @@ import type { TiledLog } from "../board/tiled-log";
 import { getEntryAuthor, getEntryTypeName } from "../entry-header";
 import type { FactsRecorder } from "../facts/recorder";
 import { EntryError, type Failure, findFailure, formatTrustees } from "../failure";
-import { MAXIMUM_LOGGED_BALLOT_COUNT } from "../limits";
 import type { ElectionState } from "../state/election-state";
 import type { EntryLocation } from "../state/trustee-entry";
 import { mapConcurrently } from "../threads/pipeline";
@@ -87,11 +86,6 @@ export async function replayLog(
       throw createEntryError({ logIndex, type: "ballot", author }, failure);
     }
     ballotCount += ballots.length;
-    requireCheck(
-      ballotCount <= MAXIMUM_LOGGED_BALLOT_COUNT,
-      "verifier.limit",
-      `the log has more than ${MAXIMUM_LOGGED_BALLOT_COUNT} ballots; use mixvote audit`,
-    );
   }
   if (stateError) throw stateError;
   for (const { invalidDeals } of Object.values(state.ceremonies)) {

@@ -29,8 +29,9 @@ class RandomTraceTest {
   void noEntryIsAppendedAfterItsPermanentRejection() throws IOException {
     Directories.deleteDirectory(OUTPUT_DIRECTORY);
     Files.createDirectories(OUTPUT_DIRECTORY);
-    for (int seed = 0; seed < TRACE_COUNT; seed++) {
-      TraceDocument trace = createDocument(new RandomTrace(seed));
+    for (int seed = 0; seed < 2 * TRACE_COUNT; seed++) {
+      TraceDocument trace =
+          createDocument(seed < TRACE_COUNT ? new RandomTrace(seed) : new RandomTrace(seed, 4));
       Files.write(OUTPUT_DIRECTORY.resolve(seed + ".json"), Json.encode(trace));
       Map<String, StepDocument> permanentRejections = new HashMap<>();
       for (StepDocument step : trace.steps()) {

@@ -15,6 +15,7 @@ import org.mixvote.election.entry.ElectionEntry;
 import org.mixvote.election.entry.OverdueMessage;
 import org.mixvote.election.entry.ReadyMessage;
 import org.mixvote.election.entry.Reschedule;
+import org.mixvote.election.entry.RevocationReason;
 import org.mixvote.election.entry.ShuffleMessage;
 import org.mixvote.election.entry.TrusteeMessage;
 import org.mixvote.election.manifest.CascadeSettings;
@@ -51,6 +52,7 @@ public final class RandomTrace {
   private static final int ROLL_SIZE = 2;
 
   private final Random random;
+  private final int version;
   private final TestElection election;
   private final ElectionDriver driver;
   private final PlaceholderMessages placeholders;
@@ -62,10 +64,16 @@ public final class RandomTrace {
 
   /** Runs a trace of manifest version {@code seed % 3 + 1}. */
   public RandomTrace(int seed) {
+    this(seed, seed % 3 + 1);
+  }
+
+  /** Version 4 has revocations and court orders, and for two of three seeds no commitments. */
+  public RandomTrace(int seed, int version) {
+    this.version = version;
     random = new Random(new SplittableRandom(seed).nextLong());
     election =
         new TestElection(
-            REPLICA_COUNT, MIXER_COUNT, ROLL_SIZE, builder -> drawSettings(builder, seed % 3 + 1));
+            REPLICA_COUNT, MIXER_COUNT, ROLL_SIZE, builder -> drawSettings(builder, version, seed));
     driver = new ElectionDriver(election);
     placeholders = new PlaceholderMessages(election);
     trustees = election.getManifest().getTrustees();
@@ -111,9 +119,19 @@ public final class RandomTrace {
     return List.copyOf(steps);
   }
 
-  private ManifestBuilder drawSettings(ManifestBuilder builder, int version) {
+  private ManifestBuilder drawSettings(ManifestBuilder builder, int version, int seed) {
+    boolean hasCommitments = version < 4 || seed % 3 == 2;
+    RuleSettings defaults =
+        switch (version) {
+          case 1, 2 -> TestElection.RULE_SETTINGS;
+          case 3 -> TestElection.VERSION_3_RULE_SETTINGS;
+          default ->
+              hasCommitments
+                  ? TestElection.VERSION_4_COMMITMENT_RULE_SETTINGS
+                  : TestElection.VERSION_4_RULE_SETTINGS;
+        };
     RuleSettings settings =
-        (version == 3 ? TestElection.VERSION_3_RULE_SETTINGS : TestElection.RULE_SETTINGS)
+        defaults
             .withKeyDeadline(TestElection.OPENING_TIME.minus(Duration.ofMillis(drawDurationMs(20))))
             .withSuspensionWindowMs(drawDurationMs(15))
             .withCascade(
@@ -121,7 +139,7 @@ public final class RandomTrace {
                     TIME_UNIT_MS,
                     TIME_UNIT_MS,
                     drawDurationMs(40),
-                    random.nextBoolean() ? 0 : drawDurationMs(4)));
+                    random.nextBoolean() || !hasCommitments ? 0 : drawDurationMs(4)));
     if (random.nextBoolean()) {
       settings =
           settings.withEmbargoTime(
@@ -143,6 +161,9 @@ public final class RandomTrace {
     slowTrustees = List.of(drawElement(trustees), drawElement(trustees));
     List<Runnable> weightedActions = new ArrayList<>(Collections.nCopies(2, this::offerNextTick));
     weightedActions.add(() -> offerEntry(drawElement(steps).entry()));
+    if (version >= 4) {
+      weightedActions.add(this::offerCourtOrder);
+    }
     for (Runnable action : actions) {
       weightedActions.addAll(Collections.nCopies(1 << random.nextInt(4), action));
     }
@@ -226,6 +247,31 @@ public final class RandomTrace {
           default ->
               election.signCloseConfirmation(
                   schedule.suspendedTimeMs().orElse(getTimeMs()) + offsetMs);
+        };
+    offerEntry(entry.toEntry());
+  }
+
+  /** Roll index 0 is never revoked, and cancellations are rare, so that most traces mix. */
+  private void offerCourtOrder() {
+    Schedule schedule = getSchedule();
+    long offsetMs = random.nextInt(-1, 3) * TIME_UNIT_MS;
+    if (random.nextInt(driver.getSnapshot().getSealedListHash().isPresent() ? 2 : 100) == 0) {
+      offerEntry(election.signCancellation("Ruling " + steps.size()).toEntry());
+      return;
+    }
+    ElectionEntry entry =
+        switch (random.nextInt(6)) {
+          case 0 ->
+              election.createRevocation(
+                  1, perturbCounter(0), drawElement(List.of(RevocationReason.values())));
+          case 1 -> election.createReissue(1, 0, 1);
+          case 2, 3 -> election.signEmbargoExtension(getTimeMs() + 2 * offsetMs);
+          default ->
+              election.signReschedule(
+                  new Reschedule(
+                      schedule.rescheduleCount(),
+                      schedule.openingTimeMs() + offsetMs,
+                      schedule.closingTimeMs() + TIME_UNIT_MS));
         };
     offerEntry(entry.toEntry());
   }

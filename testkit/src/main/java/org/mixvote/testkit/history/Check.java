@@ -10,6 +10,16 @@ enum Check {
   REISSUE_UNAUTHORIZED("P1", "the reissue lacks a registrar's signature or proof"),
   REISSUE_INVALID("P1", "the reissue follows the close, replaces another key, or reuses one"),
   REISSUE_LIMIT_EXCEEDED("P1", "the roll index has already had 15 reissues"),
+  REVOCATION_UNAUTHORIZED("P1", "the revocation lacks a registrar's signature"),
+  REVOCATION_INVALID(
+      "P1", "the revocation is unknown to this version, follows the close, or names another key"),
+  REVOCATION_AFTER_BALLOT("P1", "the revoked roll index has a ballot"),
+  REVOKED_INDEX_USED("P1", "the entry names a roll index that is revoked"),
+  CANCELLATION_UNAUTHORIZED("P1", "the cancellation lacks a quorum of valid signatures"),
+  CANCELLATION_INVALID(
+      "P1",
+      "the cancellation is unknown to this version, or follows an outcome or the release of shares"),
+  ENTRY_AFTER_CANCELLATION("P1", "the election is cancelled"),
   BALLOT_REPLACEMENT("P1", "the ballot may not replace the credential's current ballot"),
   BALLOT_ORDER("P1", "the ballot displaces one that its voter cast later"),
   TALLY_DIFFERS_FROM_VOTES("P1", "the totals differ from the voters' latest logged answers"),
@@ -19,6 +29,7 @@ enum Check {
   REPLICA_STALE("P2", "the replica went back behind a size that it and a quorum had served"),
   ENTRY_SIGNATURE("P3", "the author's signature is invalid"),
   SHUFFLE_WITHOUT_LEASE("P3", "the shuffle matches no live lease"),
+  ENTRY_OF_OTHER_PROOF("P3", "the entry does not belong to the manifest's shuffle proof"),
   COMMITMENT_AFTER_CUT_OFF("P3", "commitments have ended, and the shuffle floor needs no more"),
   OVERDUE_INVALID("P3", "the entry is not a replica's first Overdue for the live lease"),
   INVALID_SHUFFLE_ACCEPTED("P3", "the board accepted an invalid shuffle"),
@@ -55,11 +66,13 @@ enum Check {
   BALLOT_COPIED("P6", "an earlier ballot has the same ephemeral key"),
   DECRYPTION_BEFORE_SEAL("P6", "decryption starts before the cascade is sealed"),
   DECRYPTION_BEFORE_VERIFICATION("P6", "the trustee decrypts before it has verified this shuffle"),
+  DECRYPTION_OF_CANCELLED_ELECTION("P6", "the trustee decrypts an election that is cancelled"),
   DECRYPTION_OF_OTHER_LIST("P6", "the decrypted list is not the sealed list"),
   SHUFFLE_SENT_BEFORE_LEASE("P6", "shuffle data left before a certified lease on its input"),
   FACTORS_REUSED("P6", "shuffles of two inputs share factors, which reveals the permutation"),
   ENTRY_DUPLICATED("P7", "the entry is logged twice"),
-  SECOND_SHUFFLE("P7", "the trustee sent two different shuffles of one input"),
+  SECOND_SHUFFLE(
+      "P7", "the trustee sent two different outputs or Terelius-Wikström proofs for one input"),
   SEND_UNRECORDED("P7", "the entry is missing from the record of what its author sent");
 
   final String promise;

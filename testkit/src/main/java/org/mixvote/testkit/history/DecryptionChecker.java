@@ -160,12 +160,7 @@ final class DecryptionChecker {
   private static boolean hasFirstCounter(ECPoint plaintext) {
     BigInteger coordinate = plaintext.normalize().getAffineXCoord().toBigInteger();
     return IntStream.rangeClosed(1, coordinate.intValue() & 0xff)
-        .mapToObj(
-            distance ->
-                Group.CURVE.fromBigInteger(coordinate.subtract(BigInteger.valueOf(distance))))
-        .allMatch(
-            x ->
-                x.square().add(Group.CURVE.getA()).multiply(x).add(Group.CURVE.getB()).sqrt()
-                    == null);
+        .mapToObj(distance -> coordinate.subtract(BigInteger.valueOf(distance)))
+        .allMatch(x -> Group.liftCoordinate(x).isEmpty());
   }
 }

@@ -36,6 +36,7 @@ final class ElectionModel {
   final NavigableMap<Integer, Entry> currentBallots = new TreeMap<>();
   final Map<Trustee, List<ECPoint>> dealCommitments = new HashMap<>();
   boolean tooFewBallots;
+  boolean cancelled;
 
   /** The smallest log size from which the embargo has ended for good. */
   int embargoEndLogSize;
@@ -46,6 +47,7 @@ final class ElectionModel {
   private final byte[] credentialKeys;
   private final Set<String> ephemeralKeys = new HashSet<>();
   private final Map<Integer, Set<ECPoint>> replacedKeysByVoter = new HashMap<>();
+  private final Set<Integer> revokedVoters = new HashSet<>();
   private final Map<Integer, Long> nextRevoteTimesByVoter = new HashMap<>();
   private byte[] input = new byte[0];
   private String inputHash = "";
@@ -80,7 +82,11 @@ final class ElectionModel {
 
   /** Returns the points of the cascade's input or of a logged output. */
   Ciphertexts readList(String listHash) {
-    return Ciphertexts.decode(listHash.equals(inputHash) ? input : archive.readBlob(listHash));
+    return Ciphertexts.decode(readListRecords(listHash));
+  }
+
+  byte[] readListRecords(String listHash) {
+    return listHash.equals(inputHash) ? input : archive.readBlob(listHash);
   }
 
   /** Tells whether {@code code} is true of a well-formed {@code ballot} at the end of the log. */
@@ -94,6 +100,7 @@ final class ElectionModel {
       case "already_voted" -> current != null && !isRevotingAllowed();
       case "stale_replaced_hash" -> current != null && !body.readHash().equals(current.computeId());
       case "revoked_credential" -> replacedKeysByVoter.getOrDefault(voter, Set.of()).contains(key);
+      case "revoked_index" -> revokedVoters.contains(voter);
       case "not_on_roll" -> voter >= archive.getRollSize();
       default -> false;
     };
@@ -108,15 +115,27 @@ final class ElectionModel {
     violations.require(
         earlier == null || entry.getType() < Entry.BALLOT, Check.ENTRY_DUPLICATED, entry);
     violations.require(!entry.hasAuthor() || isSignedByAuthor(entry), Check.ENTRY_SIGNATURE, entry);
+    if (cancelled) {
+      violations.require(entry.getType() < Entry.BALLOT, Check.ENTRY_AFTER_CANCELLATION, entry);
+      if (entry.getType() == Entry.TICK) {
+        schedule.applyTick(entry);
+      }
+      return;
+    }
+    if (!violations.require(belongsToShuffleProof(entry), Check.ENTRY_OF_OTHER_PROOF, entry)) {
+      return;
+    }
     boolean hadClosed = schedule.closed;
     switch (entry.getType()) {
       case Entry.TICK -> applyTick(entry);
       case Entry.BALLOT -> applyBallot(entry);
       case Entry.REISSUE -> applyReissue(entry);
+      case Entry.REVOCATION -> applyRevocation(entry);
+      case Entry.CANCELLATION -> applyCancellation(entry);
       case Entry.RESCHEDULE -> schedule.applyReschedule(entry);
       case Entry.CLOSE_CONFIRMATION -> schedule.applyCloseConfirmation(entry);
       case Entry.EMBARGO_EXTENSION ->
-          schedule.applyEmbargoExtension(entry, entry.index() >= cascade.sealLogSize);
+          schedule.applyEmbargoExtension(entry, admitsCourtOrder(entry));
       case Entry.DEAL -> getCeremony(entry).applyDeal(entry);
       case Entry.COMPLAINT -> getCeremony(entry).applyComplaint(entry);
       case Entry.CONFIRMATION -> getCeremony(entry).applyConfirmation(entry);
@@ -129,7 +148,7 @@ final class ElectionModel {
               entry);
       default -> {}
     }
-    if (schedule.closed && !hadClosed) {
+    if (schedule.closed && !hadClosed && !cancelled) {
       closePolls();
     }
     cascade.applyEntry(entry);
@@ -140,6 +159,29 @@ final class ElectionModel {
           Check.DECRYPTION_UNDER_EMBARGO,
           entry);
     }
+  }
+
+  private boolean belongsToShuffleProof(Entry entry) {
+    boolean hasCommitments = archive.rules.hasCommitments();
+    return switch (entry.getType()) {
+      case Entry.COMMITMENT -> hasCommitments;
+      case Entry.READY, Entry.SHUFFLE -> entry.getFormatVersion() == (hasCommitments ? 1 : 2);
+      default -> true;
+    };
+  }
+
+  /** Tells whether there is no outcome before {@code order}, and no share can have left. */
+  private boolean admitsCourtOrder(Entry order) {
+    return !tooFewBallots && !(order.index() >= cascade.sealLogSize && schedule.hasEmbargoEnded());
+  }
+
+  private void applyCancellation(Entry cancellation) {
+    cancelled =
+        violations.require(
+            archive.rules.hasCourtOrders() && admitsCourtOrder(cancellation),
+            Check.CANCELLATION_INVALID,
+            cancellation);
+    schedule.closed |= cancelled;
   }
 
   private boolean isSignedByAuthor(Entry entry) {
@@ -158,6 +200,7 @@ final class ElectionModel {
     boolean hadClosed = schedule.closed;
     long previousUptimeMs = schedule.uptimeMs;
     schedule.applyTick(tick);
+    schedule.opened |= schedule.admitsBallots() && areKeysConfirmed();
     if (hadClosed) {
       cascade.advanceUptime(schedule.uptimeMs - previousUptimeMs);
     } else {
@@ -181,18 +224,20 @@ final class ElectionModel {
     }
   }
 
+  private boolean areKeysConfirmed() {
+    return ceremonies.values().stream().allMatch(CeremonyModel::isConfirmed);
+  }
+
   private CeremonyModel getCeremony(Entry entry) {
     return Objects.requireNonNull(ceremonies.get(entry.getAuthor().role()));
   }
 
   private void applyBallot(Entry ballot) {
     violations.require(
-        schedule.admitsBallots()
-            && ceremonies.values().stream().allMatch(CeremonyModel::isConfirmed),
-        Check.BALLOT_OUTSIDE_POLLS,
-        ballot);
+        schedule.admitsBallots() && areKeysConfirmed(), Check.BALLOT_OUTSIDE_POLLS, ballot);
     Fields body = ballot.openBody();
     int voter = body.readInteger(4);
+    violations.require(!revokedVoters.contains(voter), Check.REVOKED_INDEX_USED, ballot);
     violations.require(
         Arrays.equals(
             body.readBytes(Group.POINT_SIZE), openCredentialKey(voter).readBytes(Group.POINT_SIZE)),
@@ -227,9 +272,26 @@ final class ElectionModel {
     return new Fields(credentialKeys).skipBytes(voter * Group.POINT_SIZE);
   }
 
+  private void applyRevocation(Entry revocation) {
+    Fields body = revocation.openBody();
+    int voter = body.readInteger(4);
+    violations.require(revokedVoters.add(voter), Check.REVOKED_INDEX_USED, revocation);
+    violations.require(
+        !currentBallots.containsKey(voter), Check.REVOCATION_AFTER_BALLOT, revocation);
+    violations.require(
+        archive.rules.hasCourtOrders()
+            && !schedule.closed
+            && voter < archive.getRollSize()
+            && body.readPoint().equals(openCredentialKey(voter).readPoint())
+            && body.readInteger(1) <= 1,
+        Check.REVOCATION_INVALID,
+        revocation);
+  }
+
   private void applyReissue(Entry reissue) {
     Fields body = reissue.openBody();
     int voter = body.readInteger(4);
+    violations.require(!revokedVoters.contains(voter), Check.REVOKED_INDEX_USED, reissue);
     ECPoint replacedKey = body.readPoint();
     ECPoint key = Group.CURVE.getInfinity();
     for (int count = body.readInteger(4); count > 0; count--) {

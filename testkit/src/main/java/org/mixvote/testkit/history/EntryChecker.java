@@ -16,8 +16,8 @@ import org.mixvote.testkit.history.proof.CeremonyProofs;
 import org.mixvote.testkit.history.proof.SigmaProofs;
 
 /**
- * Verifies the proofs and authorizations in ballots, deals, complaints, verifiable shares, reissues
- * and schedule changes.
+ * Verifies the proofs and authorizations in ballots, deals, complaints, verifiable shares, roll
+ * changes and the operators' orders.
  */
 record EntryChecker(Archive archive, ElectionModel election, Violations violations) {
   private static final int BALLOT_PROOF_OFFSET = 135;
@@ -32,6 +32,11 @@ record EntryChecker(Archive archive, ElectionModel election, Violations violatio
         Entry.BALLOT, Check.BALLOT_SIGNATURE, ballot -> hasValidSignature(ballot, electionKey));
     checkEach(Entry.BALLOT, Check.BALLOT_PROOF, ballot -> hasValidProof(ballot, electionKey));
     checkEach(Entry.REISSUE, Check.REISSUE_UNAUTHORIZED, this::isAuthorizedReissue);
+    checkEach(Entry.REVOCATION, Check.REVOCATION_UNAUTHORIZED, this::isAuthorizedRevocation);
+    checkEach(
+        Entry.CANCELLATION,
+        Check.CANCELLATION_UNAUTHORIZED,
+        entry -> isSignedByQuorum(entry, "cancellation", 2 + entry.openBody().readInteger(2)));
     checkEach(
         Entry.RESCHEDULE,
         Check.RESCHEDULE_UNAUTHORIZED,
@@ -105,6 +110,21 @@ record EntryChecker(Archive archive, ElectionModel election, Violations violatio
             Group.encodePoints(List.of(keyPart)));
     return SigmaProofs.verifySchnorr(Bytes.computeHash(message), keyPart, body)
         && archive.isSignedBy(registrar, message, body.readBytes(Ed25519.SIGNATURE_SIZE));
+  }
+
+  private boolean isAuthorizedRevocation(Entry revocation) {
+    Fields body = revocation.openBody();
+    byte[] message =
+        Bytes.concatenate(
+            Bytes.encodeLabel("revocation"),
+            archive.electionId,
+            body.readBytes(4 + Group.POINT_SIZE + 1));
+    List<Trustee> registrars = archive.listTrustees("registrar");
+    return body.readInteger(4) == registrars.size()
+        && registrars.stream()
+            .allMatch(
+                registrar ->
+                    archive.isSignedBy(registrar, message, body.readBytes(Ed25519.SIGNATURE_SIZE)));
   }
 
   private boolean isSignedByQuorum(Entry entry, String label, int signedByteCount) {

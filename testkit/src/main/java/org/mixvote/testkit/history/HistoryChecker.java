@@ -63,6 +63,7 @@ public final class HistoryChecker {
     violations.require(
         voters.outcomeEpochTimeMs == Long.MAX_VALUE
             || election.tooFewBallots
+            || election.cancelled
             || results.stream().anyMatch(this::isCertified),
         Check.OUTCOME_MISSING,
         "the archive");

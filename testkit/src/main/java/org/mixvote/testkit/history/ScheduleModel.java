@@ -11,6 +11,7 @@ final class ScheduleModel {
 
   long boardTimeMs;
   long uptimeMs;
+  boolean opened;
   boolean closed;
 
   private final Archive archive;
@@ -66,8 +67,11 @@ final class ScheduleModel {
     long nextOpeningTimeMs = body.readLong();
     long nextClosingTimeMs = body.readLong();
     boolean isAhead = nextClosingTimeMs > boardTimeMs;
+    long delayMs = nextOpeningTimeMs - openingTimeMs;
+    long extensionMs = nextClosingTimeMs - closingTimeMs;
+    long maximumDelayMs = archive.rules.hasCourtOrders() && !opened ? extensionMs : 0;
     boolean isPostponement =
-        nextOpeningTimeMs == openingTimeMs && nextClosingTimeMs > closingTimeMs && isAhead;
+        extensionMs > 0 && delayMs >= 0 && delayMs <= maximumDelayMs && isAhead;
     violations.require(
         !closed
             && sequenceNumber == rescheduleCount
@@ -76,7 +80,7 @@ final class ScheduleModel {
         Check.RESCHEDULE_INVALID,
         reschedule);
     if (embargoTimeMs > 0) {
-      embargoTimeMs += Math.max(0, nextClosingTimeMs - closingTimeMs);
+      embargoTimeMs += Math.max(0, extensionMs);
     }
     rescheduleCount++;
     openingTimeMs = nextOpeningTimeMs;
@@ -93,10 +97,12 @@ final class ScheduleModel {
     closed = true;
   }
 
-  void applyEmbargoExtension(Entry extension, boolean isSealed) {
+  void applyEmbargoExtension(Entry extension, boolean isAdmitted) {
     long timeMs = extension.openBody().readLong();
     violations.require(
-        embargoTimeMs > 0 && timeMs > embargoTimeMs && !(isSealed && hasEmbargoEnded()),
+        isAdmitted
+            && timeMs > embargoTimeMs
+            && (archive.rules.hasCourtOrders() ? timeMs > boardTimeMs : embargoTimeMs > 0),
         Check.EMBARGO_EXTENSION_INVALID,
         extension);
     embargoTimeMs = timeMs;

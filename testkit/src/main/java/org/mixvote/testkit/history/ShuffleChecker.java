@@ -5,13 +5,15 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import java.util.function.Consumer;
 import org.bouncycastle.math.ec.ECPoint;
 import org.mixvote.testkit.history.format.Archive;
 import org.mixvote.testkit.history.format.Ciphertexts;
 import org.mixvote.testkit.history.format.Entry;
 import org.mixvote.testkit.history.format.Fields;
 import org.mixvote.testkit.history.format.Trustee;
-import org.mixvote.testkit.history.proof.ShuffleProofs;
+import org.mixvote.testkit.history.proof.BayerGrothVerifier;
+import org.mixvote.testkit.history.proof.TereliusWikstromVerifier;
 
 /** Verifies every decided shuffle, and compares the result with the board's decision. */
 final class ShuffleChecker {
@@ -20,12 +22,25 @@ final class ShuffleChecker {
 
   private final Archive archive;
   private final ElectionModel election;
-  private final ShuffleProofs proofs;
+
+  /** Throws {@link IllegalArgumentException} for an invalid shuffle. */
+  private final Consumer<Entry> verifier;
 
   ShuffleChecker(Archive archive, ElectionModel election) {
     this.archive = archive;
     this.election = election;
-    proofs = new ShuffleProofs(archive.electionId, archive.getRollSize());
+    if (archive.rules.hasCommitments()) {
+      var proofs = new TereliusWikstromVerifier(archive.electionId, archive.getRollSize());
+      verifier = shuffle -> verifyTereliusWikstrom(proofs, shuffle);
+    } else {
+      var proofs =
+          new BayerGrothVerifier(
+              archive.electionId,
+              election.computeElectionKey(),
+              election.currentBallots.size(),
+              archive.rules.bayerGrothRoundLimit().orElseThrow());
+      verifier = shuffle -> verifyBayerGroth(proofs, shuffle);
+    }
   }
 
   void checkShuffles(Violations violations) {
@@ -52,7 +67,7 @@ final class ShuffleChecker {
       return;
     }
     try {
-      verifyShuffle(shuffle);
+      verifier.accept(shuffle);
       violations.require(accepted, Check.VALID_SHUFFLE_REJECTED, shuffle);
     } catch (IllegalArgumentException exception) {
       violations.require(
@@ -60,7 +75,16 @@ final class ShuffleChecker {
     }
   }
 
-  private void verifyShuffle(Entry shuffle) {
+  private void verifyBayerGroth(BayerGrothVerifier proofs, Entry shuffle) {
+    Fields body = shuffle.openBody().skipBytes(2);
+    proofs.verifyShuffle(
+        shuffle.getAuthor().computeAuthorHash(archive.electionId),
+        election.readListRecords(body.readHash()),
+        archive.readBlob(body.readBlobId()),
+        archive.readBlob(body.readBlobId()));
+  }
+
+  private void verifyTereliusWikstrom(TereliusWikstromVerifier proofs, Entry shuffle) {
     Fields commitment = openEntry(Entry.COMMITMENT, shuffle.getAuthor());
     List<ECPoint> u = openBlob(commitment).readPoints(archive.getRollSize());
     proofs.verifyCommitment(

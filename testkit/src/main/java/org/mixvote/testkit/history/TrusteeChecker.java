@@ -80,7 +80,14 @@ final class TrusteeChecker {
         checkVerification(event);
       }
       case "shuffle_output" -> checkShuffle(outputIdsByInput, inputHash, blobId, logSize);
-      case "shuffle_reply" -> checkShuffle(replyIdsByInput, inputHash, blobId, logSize);
+      case "shuffle_reply" -> {
+        // Each attempt at a Bayer-Groth proof draws new masks.
+        if (election.archive.rules.hasCommitments()) {
+          checkShuffle(replyIdsByInput, inputHash, blobId, logSize);
+        } else {
+          var _ = requireLease(inputHash, logSize);
+        }
+      }
       default -> {}
     }
   }
@@ -88,6 +95,7 @@ final class TrusteeChecker {
   private void checkDecryption(String listHash, int logSize) {
     String subject = trustee + " at log size " + logSize;
     violations.require(logSize >= cascade.sealLogSize, Check.DECRYPTION_BEFORE_SEAL, subject);
+    violations.require(!election.cancelled, Check.DECRYPTION_OF_CANCELLED_ELECTION, subject);
     violations.require(
         logSize >= election.embargoEndLogSize, Check.DECRYPTION_UNDER_EMBARGO, subject);
     violations.require(
@@ -110,32 +118,39 @@ final class TrusteeChecker {
 
   private String computeMarkerName(Entry shuffle) {
     Trustee author = shuffle.getAuthor();
-    String keepListId =
-        election.findFirstEntry(Entry.READY, author).openBody().skipBytes(2).readHash();
+    byte[] commitment = new byte[0];
+    if (election.archive.rules.hasCommitments()) {
+      commitment =
+          Bytes.concatenate(
+              election.findFirstEntry(Entry.COMMITMENT, author).computeLeafHash(),
+              election.findFirstEntry(Entry.READY, author).openBody().skipBytes(2).readBytes(32));
+    }
     byte[] hash =
         Bytes.computeHash(
             Bytes.encodeLabel("valid-shuffle-cache"),
             author.computeAuthorHash(election.archive.electionId),
             Group.encodePoints(List.of(election.computeElectionKey())),
-            election.findFirstEntry(Entry.COMMITMENT, author).computeLeafHash(),
-            Bytes.fromHex(keepListId),
+            commitment,
             shuffle.computeLeafHash());
     return Bytes.toHex(hash) + ".valid";
   }
 
   private void checkShuffle(
       Map<String, String> blobIdsByInput, String inputHash, String blobId, int logSize) {
-    String subject = trustee + " with input " + inputHash;
-    Integer leaseLogSize = cascade.leaseLogSizes.get(new CascadeModel.Lease(trustee, inputHash));
-    if (violations.require(
-        leaseLogSize != null && leaseLogSize <= logSize,
-        Check.SHUFFLE_SENT_BEFORE_LEASE,
-        subject)) {
+    if (requireLease(inputHash, logSize)) {
       violations.require(
           blobIdsByInput.computeIfAbsent(inputHash, _ -> blobId).equals(blobId),
           Check.SECOND_SHUFFLE,
-          subject);
+          trustee + " with input " + inputHash);
     }
+  }
+
+  private boolean requireLease(String inputHash, int logSize) {
+    Integer leaseLogSize = cascade.leaseLogSizes.get(new CascadeModel.Lease(trustee, inputHash));
+    return violations.require(
+        leaseLogSize != null && leaseLogSize <= logSize,
+        Check.SHUFFLE_SENT_BEFORE_LEASE,
+        trustee + " with input " + inputHash);
   }
 
   /**

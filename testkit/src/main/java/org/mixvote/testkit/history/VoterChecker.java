@@ -93,7 +93,7 @@ final class VoterChecker {
         violations.require(
             ballot != null
                 && election.isRefusalJustified(ballot, code)
-                && (isCloseRequested || !code.equals("polls_closed")),
+                && (isCloseRequested || election.cancelled || !code.equals("polls_closed")),
             Check.REFUSAL_UNJUSTIFIED,
             subject + " with code " + code);
         violations.require(

@@ -4,13 +4,11 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
-import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -29,10 +27,8 @@ import org.mixvote.election.testing.ElectionDriver;
 import org.mixvote.election.testing.RandomTrace;
 import org.mixvote.election.testing.TestElection;
 import org.mixvote.testkit.history.format.Archive;
-import org.mixvote.testkit.history.format.Bytes;
 import org.mixvote.testkit.history.format.Entry;
 import org.mixvote.testkit.history.format.Trustee;
-import org.mixvote.tlog.blob.Blob;
 
 /**
  * Checks a log with the entries that a recorded rehearsal lacks: complaints, reissues and a
@@ -58,7 +54,11 @@ class EntryCheckerTest {
       ELECTION.createComplaint(COMPLAINER, CHEATER.index(), CHEATING_DEAL.deal());
 
   private final ElectionDriver driver = new ElectionDriver(ELECTION);
-  @TempDir Path directory;
+  private final LogFiles files;
+
+  EntryCheckerTest(@TempDir Path directory) {
+    files = new LogFiles(directory);
+  }
 
   @BeforeEach
   void buildLog() {
@@ -174,16 +174,18 @@ class EntryCheckerTest {
 
   @Test
   void embargoAlsoCoversAShareThatIsNeverLogged() throws IOException {
-    writeFile(
+    files.writeFile(
         "mixer-0/sent.jsonl",
         """
         {"log_size": 1, "blob_id": "", "purpose": "decryption_share", "valid_shuffle_markers": []}
         """
             .getBytes(UTF_8));
     Violations violations = new Violations();
-    ElectionModel model = new ElectionModel(writeArchive(ELECTION, driver.getLog()), violations);
+    ElectionModel model =
+        new ElectionModel(files.writeArchive(ELECTION, driver.getLog()), violations);
 
-    new TrusteeChecker(new Trustee(Trustee.MIXER, 0), directory, model, violations).checkSends();
+    new TrusteeChecker(new Trustee(Trustee.MIXER, 0), files.directory(), model, violations)
+        .checkSends();
 
     assertThat(violations.toList())
         .extracting(Violation::check)
@@ -215,9 +217,9 @@ class EntryCheckerTest {
             election.getFirstTick().toEntry(),
             election.signEntry(dealer, election.createDeal(dealer)));
     byte[] share = election.signEntry(dealer, election.createVerifiableShare(dealer, 1));
-    assertThat(findViolations(election, log, share)).isEmpty();
+    assertThat(files.findViolations(election, log, share)).isEmpty();
     assertThat(
-            findViolations(
+            files.findViolations(
                 election,
                 log,
                 election.signEntry(dealer, election.createCorrectedShare(dealer, 1))))
@@ -228,7 +230,7 @@ class EntryCheckerTest {
       byte[] altered = share.clone();
       altered[offset] ^= 1;
       TrusteeMessage message = ((TrusteeEntry) ElectionEntry.fromEntry(altered)).message();
-      assertThat(findViolations(election, log, election.signEntry(dealer, message)))
+      assertThat(files.findViolations(election, log, election.signEntry(dealer, message)))
           .containsExactly("verifiable_share_unproven");
     }
   }
@@ -236,16 +238,21 @@ class EntryCheckerTest {
   @Test
   void modelAgreesWithTheStateRulesOnRandomTraces() throws IOException {
     Set<String> reportedChecks = new HashSet<>();
-    for (int seed = 0; seed < Integer.getInteger("traceCount", 6); seed++) {
-      RandomTrace trace = new RandomTrace(seed);
-      Archive archive = writeArchive(trace.getElection(), List.of());
+    int traceCount = Integer.getInteger("traceCount", 6);
+    for (int seed = 0; seed < 2 * traceCount; seed++) {
+      RandomTrace trace = seed < traceCount ? new RandomTrace(seed) : new RandomTrace(seed, 4);
+      Archive archive = files.writeArchive(trace.getElection(), List.of());
+      boolean isCancelled = false;
       for (RandomTrace.Step step : trace.getSteps()) {
         archive.entries.add(new Entry(archive.entries.size(), step.entry()));
         Optional<String> expectedCheck = findExpectedCheck(step);
-        if (expectedCheck.isPresent()) {
+        if (expectedCheck.isPresent() && !isCancelled) {
           assertThat(replayLog(archive)).as("seed %s", seed).contains(expectedCheck.get());
           reportedChecks.add(expectedCheck.get());
+        } else if (step.rejection().isPresent() && (isCancelled || isCourtOrder(step))) {
+          assertThat(replayLog(archive)).as("seed %s", seed).isNotEmpty();
         }
+        isCancelled |= step.rejection().isEmpty() && step.entry()[0] == Entry.CANCELLATION;
         if (step.rejection().isPresent()) {
           archive.entries.removeLast();
         }
@@ -254,6 +261,10 @@ class EntryCheckerTest {
     }
     assertThat(reportedChecks)
         .containsOnly("commitment_after_cut_off", "overdue_invalid", "verifiable_share_invalid");
+  }
+
+  private static boolean isCourtOrder(RandomTrace.Step step) {
+    return step.entry()[0] >= Entry.REISSUE && step.entry()[0] <= Entry.CANCELLATION;
   }
 
   private static Optional<String> findExpectedCheck(RandomTrace.Step step) {
@@ -291,35 +302,6 @@ class EntryCheckerTest {
 
   /** Returns the failed checks of the driver's log followed by {@code lastEntry}. */
   private List<String> findViolations(byte[] lastEntry) throws IOException {
-    return findViolations(ELECTION, driver.getLog(), lastEntry);
-  }
-
-  private List<String> findViolations(TestElection election, List<byte[]> log, byte[] lastEntry)
-      throws IOException {
-    Archive archive =
-        writeArchive(election, Stream.concat(log.stream(), Stream.of(lastEntry)).toList());
-    Violations violations = new Violations();
-    new EntryChecker(archive, new ElectionModel(archive, violations), violations).checkEntries();
-    return violations.toList().stream().map(Violation::check).toList();
-  }
-
-  private Archive writeArchive(TestElection election, List<byte[]> log) throws IOException {
-    writeFile("manifest.json", election.getManifest().toBytes());
-    writeFile("checkpoint", ("\n" + log.size()).getBytes(UTF_8));
-    writeFile(
-        "tile/entries/000.p/" + log.size(),
-        log.stream()
-            .map(entry -> Bytes.concatenate(Bytes.encodeShort(entry.length), entry))
-            .toArray(byte[][]::new));
-    Blob roll = election.getRoll().toBlob();
-    writeFile(
-        "blob/" + roll.getReference().id().toHex() + "/descriptor", roll.getDescriptor().toBytes());
-    writeFile("blob/" + roll.getReference().id().toHex() + "/0", roll.readChunk(0));
-    return new Archive(directory);
-  }
-
-  private void writeFile(String name, byte[]... parts) throws IOException {
-    Files.createDirectories(directory.resolve(name).getParent());
-    Files.write(directory.resolve(name), Bytes.concatenate(parts));
+    return files.findViolations(ELECTION, driver.getLog(), lastEntry);
   }
 }

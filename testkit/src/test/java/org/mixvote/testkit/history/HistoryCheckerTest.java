@@ -143,7 +143,16 @@ class HistoryCheckerTest {
         "CLOSE_CONFIRMATION_INVALID",
         "EMBARGO_EXTENSION_INVALID",
         "DECRYPTION_UNDER_EMBARGO",
-        "DEAL_AFTER_CONFIRMATION"
+        "DEAL_AFTER_CONFIRMATION",
+        "REVOCATION_UNAUTHORIZED",
+        "REVOCATION_INVALID",
+        "REVOCATION_AFTER_BALLOT",
+        "REVOKED_INDEX_USED",
+        "CANCELLATION_UNAUTHORIZED",
+        "CANCELLATION_INVALID",
+        "ENTRY_AFTER_CANCELLATION",
+        "ENTRY_OF_OTHER_PROOF",
+        "DECRYPTION_OF_CANCELLED_ELECTION"
       })
   void reportsViolation(Check check) throws IOException {
     switch (check) {
@@ -234,6 +243,16 @@ class HistoryCheckerTest {
           DECRYPTION_UNDER_EMBARGO,
           DEAL_AFTER_CONFIRMATION ->
           throw new AssertionError("EntryCheckerTest causes this violation");
+      case REVOCATION_UNAUTHORIZED,
+          REVOCATION_INVALID,
+          REVOCATION_AFTER_BALLOT,
+          REVOKED_INDEX_USED,
+          CANCELLATION_UNAUTHORIZED,
+          CANCELLATION_INVALID,
+          ENTRY_AFTER_CANCELLATION,
+          ENTRY_OF_OTHER_PROOF,
+          DECRYPTION_OF_CANCELLED_ELECTION ->
+          throw new AssertionError("Version4RulesTest causes this violation");
       case FACTORS_REUSED -> throw new AssertionError("PlantedProofBugTest causes this violation");
     }
     assertThat(HistoryChecker.findViolations(directory))

@@ -12,6 +12,8 @@ public record Entry(int index, byte[] bytes) {
   public static final int RESCHEDULE = 0x12;
   public static final int CLOSE_CONFIRMATION = 0x13;
   public static final int EMBARGO_EXTENSION = 0x14;
+  public static final int REVOCATION = 0x15;
+  public static final int CANCELLATION = 0x16;
   public static final int DEAL = 0x20;
   public static final int COMPLAINT = 0x21;
   public static final int CONFIRMATION = 0x22;
@@ -36,6 +38,10 @@ public record Entry(int index, byte[] bytes) {
 
   public int getType() {
     return bytes[0];
+  }
+
+  public int getFormatVersion() {
+    return bytes[1];
   }
 
   public byte[] computeLeafHash() {

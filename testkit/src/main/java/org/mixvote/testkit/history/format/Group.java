@@ -3,6 +3,7 @@ package org.mixvote.testkit.history.format;
 import java.math.BigInteger;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Optional;
 import java.util.stream.IntStream;
 import org.bouncycastle.crypto.ec.CustomNamedCurves;
 import org.bouncycastle.math.ec.ECCurve;
@@ -20,6 +21,21 @@ public final class Group {
 
   public static BigInteger reduceHash(byte[] hash) {
     return new BigInteger(1, hash).mod(ORDER);
+  }
+
+  /** Returns the point whose x is {@code integer} mod p and that has the smaller y, if any. */
+  public static Optional<ECPoint> liftCoordinate(BigInteger integer) {
+    var x = CURVE.fromBigInteger(integer.mod(CURVE.getField().getCharacteristic()));
+    return Optional.ofNullable(x.square().add(CURVE.getA()).multiply(x).add(CURVE.getB()).sqrt())
+        .map(y -> y.toBigInteger().min(y.negate().toBigInteger()))
+        .map(y -> CURVE.createPoint(x.toBigInteger(), y));
+  }
+
+  /** Throws {@link IllegalArgumentException} with the message {@code check} if the sides differ. */
+  public static void requireEqual(String check, ECPoint left, ECPoint right) {
+    if (!left.equals(right)) {
+      throw new IllegalArgumentException(check);
+    }
   }
 
   public static ECPoint sumPoints(List<ECPoint> points) {

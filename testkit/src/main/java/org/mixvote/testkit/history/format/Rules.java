@@ -2,6 +2,7 @@ package org.mixvote.testkit.history.format;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import java.time.OffsetDateTime;
+import java.util.OptionalInt;
 
 /** The parameters in which manifest versions differ, derived from the specification. */
 public record Rules(
@@ -12,14 +13,16 @@ public record Rules(
     long suspensionWindowMs,
     boolean isFirstCounterRequired,
     long embargoTimeMs,
-    long commitmentLeadMs) {
+    long commitmentLeadMs,
+    boolean hasCourtOrders,
+    OptionalInt bayerGrothRoundLimit) {
   static Rules from(JsonNode manifest) {
     JsonNode timeouts = manifest.required("timeouts");
     long leaderCount = manifest.required("replicas").size() / 3 + 1L;
     long censorshipMs = timeouts.required("censorship_timeout_ms").asLong();
     long skewMs = timeouts.required("clock_skew_ms").asLong();
     if (manifest.required("format_version").asInt() == 1) {
-      return new Rules(0, false, false, Long.MAX_VALUE, 0, false, 0, 0);
+      return new Rules(0, false, false, Long.MAX_VALUE, 0, false, 0, 0, false, OptionalInt.empty());
     }
     long roundMs = Math.max(censorshipMs, timeouts.required("round_timeout_ms").asLong());
     long tickIntervalMs = timeouts.required("tick_interval_ms").asLong();
@@ -31,7 +34,16 @@ public record Rules(
         manifest.requiredAt("/rules/suspension_window_ms").asLong(),
         true,
         manifest.required("rules").optional("embargo_time").map(Rules::parseTime).orElse(0L),
-        manifest.requiredAt("/rules/cascade/commitment_lead_ms").asLong());
+        manifest.requiredAt("/rules/cascade/commitment_lead_ms").asLong(),
+        manifest.required("format_version").asInt() >= 4,
+        manifest.at("/rules/shuffle/proof").asText().equals("bayer-groth")
+            ? OptionalInt.of(manifest.requiredAt("/rules/shuffle/round_limit").asInt())
+            : OptionalInt.empty());
+  }
+
+  /** Tells whether the election uses the Terelius-Wikström proof. */
+  public boolean hasCommitments() {
+    return bayerGrothRoundLimit.isEmpty();
   }
 
   public static long parseTime(JsonNode time) {

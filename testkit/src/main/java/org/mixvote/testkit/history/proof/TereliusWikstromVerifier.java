@@ -3,6 +3,7 @@ package org.mixvote.testkit.history.proof;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.mixvote.testkit.history.format.Group.GENERATOR;
 import static org.mixvote.testkit.history.format.Group.ORDER;
+import static org.mixvote.testkit.history.format.Group.requireEqual;
 import static org.mixvote.testkit.history.format.Group.sumPoints;
 import static org.mixvote.testkit.history.format.Group.sumProducts;
 
@@ -18,8 +19,8 @@ import org.mixvote.testkit.history.format.Ciphertexts;
 import org.mixvote.testkit.history.format.Fields;
 import org.mixvote.testkit.history.format.Group;
 
-/** A second verifier of both shuffle proofs, with the symbols of docs/specification/proofs.md. */
-public final class ShuffleProofs {
+/** Verifies commitments and shuffles, with the symbols of docs/specification/proofs.md. */
+public final class TereliusWikstromVerifier {
   private static final String GROUP_DESCRIPTION =
       "com.verificatum.arithm.ECqPGroup(P-256)::00000000020100000020636f6d2e766572696669636174756d"
           + "2e61726974686d2e4543715047726f75700100000005502d323536";
@@ -27,7 +28,7 @@ public final class ShuffleProofs {
   private final byte[] rho;
   private final List<ECPoint> generators = new ArrayList<>();
 
-  public ShuffleProofs(byte[] electionId, int rollSize) {
+  public TereliusWikstromVerifier(byte[] electionId, int rollSize) {
     rho =
         Bytes.computeHash(
             encodeTree(
@@ -41,14 +42,8 @@ public final class ShuffleProofs {
                     GROUP_DESCRIPTION,
                     "SHA-256")));
     byte[] seed = queryOracle("generators");
-    BigInteger prime = Group.CURVE.getField().getCharacteristic();
     for (int index = 0; generators.size() < rollSize; index++) {
-      var x = Group.CURVE.fromBigInteger(Group.drawInteger(seed, 356, index).mod(prime));
-      var y = x.square().add(Group.CURVE.getA()).multiply(x).add(Group.CURVE.getB()).sqrt();
-      if (y != null) {
-        BigInteger smallerY = y.toBigInteger().min(y.negate().toBigInteger());
-        generators.add(Group.CURVE.createPoint(x.toBigInteger(), smallerY));
-      }
+      Group.liftCoordinate(Group.drawInteger(seed, 356, index)).ifPresent(generators::add);
     }
   }
 
@@ -139,12 +134,6 @@ public final class ShuffleProofs {
         .toList();
   }
 
-  private static void requireEqual(String equation, ECPoint left, ECPoint right) {
-    if (!left.equals(right)) {
-      throw new IllegalArgumentException(equation);
-    }
-  }
-
   private byte[] queryOracle(Object tree) {
     return Bytes.computeHash(
         Bytes.computeHash(Bytes.encodeInteger(256), rho, encodeTree(tree)), Bytes.encodeInteger(0));
@@ -169,7 +158,9 @@ public final class ShuffleProofs {
               new byte[1],
               Bytes.encodeInteger(children.size()),
               Bytes.concatenate(
-                  children.stream().map(ShuffleProofs::encodeTree).toArray(byte[][]::new)));
+                  children.stream()
+                      .map(TereliusWikstromVerifier::encodeTree)
+                      .toArray(byte[][]::new)));
       default -> throw new IllegalStateException("no byte tree for " + value.getClass());
     };
   }

@@ -1,0 +1,11 @@
+import { SCALAR_FIELD } from "../../protocol/group";
+
+/** Returns `factor·base^k` for `k` in `0..count-1`. */
+export function listPowers(base: bigint, count: number, factor = 1n): bigint[] {
+  const powers = [];
+  for (let power = SCALAR_FIELD.create(factor); powers.length < count;) {
+    powers.push(power);
+    power = SCALAR_FIELD.mul(power, base);
+  }
+  return powers;
+}
