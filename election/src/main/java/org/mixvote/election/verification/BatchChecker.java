@@ -13,6 +13,7 @@ import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.mixvote.common.Hash;
 import org.mixvote.common.VerificationException;
+import org.mixvote.crypto.bayergroth.VerificationRun;
 import org.mixvote.crypto.elgamal.CiphertextList;
 import org.mixvote.crypto.elgamal.ListHandle;
 import org.mixvote.crypto.shuffle.BatchVerifier;
@@ -35,7 +36,10 @@ public final class BatchChecker implements CascadeChecker {
   private final Map<Hash, Optional<VerificationException>> commitmentDefects = new HashMap<>();
   private final Map<Hash, Optional<VerificationException>> shuffleDefects = new HashMap<>();
 
-  /** The newest batched output, which is the next batch's input or the sealed list. */
+  /**
+   * The newest batched Terelius-Wikström output, which is the next batch's input or the sealed
+   * list.
+   */
   private Map<Hash, ListHandle> retainedList = Map.of();
 
   /**
@@ -96,6 +100,9 @@ public final class BatchChecker implements CascadeChecker {
   @Override
   public Optional<VerificationException> checkCommitment(
       ElectionSnapshot snapshot, TrusteeId author) {
+    if (!snapshot.manifest().getShuffleScheme().hasCommitments()) {
+      return Optional.empty();
+    }
     return checkOnce(
         snapshot.findCommitment(author).orElseThrow(),
         commitmentDefects,
@@ -140,7 +147,40 @@ public final class BatchChecker implements CascadeChecker {
       ElectionSnapshot snapshot,
       List<Logged<CommitmentMessage>> batchCommitments,
       List<Logged<ShuffleMessage>> batchShuffles) {
-    TereliusWikstromVerifier proofVerifier = verifier.getTereliusWikstromVerifier();
+    return switch (verifier.getProofVerifier()) {
+      case BayerGrothVerifier proofVerifier -> verifyRuns(proofVerifier, snapshot, batchShuffles);
+      case TereliusWikstromVerifier proofVerifier ->
+          verifyCommittedBatch(proofVerifier, snapshot, batchCommitments, batchShuffles);
+    };
+  }
+
+  /** Streams each list once, and ends a run wherever the next shuffle has another input. */
+  private List<Hash> verifyRuns(
+      BayerGrothVerifier proofVerifier,
+      ElectionSnapshot snapshot,
+      List<Logged<ShuffleMessage>> shuffles) {
+    VerificationRun run = VerificationRun.startWithReproducibleWeights();
+    for (int index = 0; index < shuffles.size(); index++) {
+      Logged<ShuffleMessage> shuffle = shuffles.get(index);
+      run =
+          run.append(
+              proofVerifier.decodeProof(snapshot, shuffle),
+              getList(snapshot, shuffle.message().inputHash()));
+      Hash outputHash = shuffle.message().getOutputHash();
+      if (index + 1 == shuffles.size()
+          || !shuffles.get(index + 1).message().inputHash().equals(outputHash)) {
+        run.close(getList(snapshot, outputHash));
+        run = VerificationRun.startWithReproducibleWeights();
+      }
+    }
+    return shuffles.stream().map(Logged::entryHash).toList();
+  }
+
+  private List<Hash> verifyCommittedBatch(
+      TereliusWikstromVerifier proofVerifier,
+      ElectionSnapshot snapshot,
+      List<Logged<CommitmentMessage>> batchCommitments,
+      List<Logged<ShuffleMessage>> batchShuffles) {
     BatchVerifier batch = new BatchVerifier(proofVerifier.getSession());
     List<Hash> entryHashes = new ArrayList<>();
     for (Logged<CommitmentMessage> entry : batchCommitments) {
