@@ -1,0 +1,74 @@
+package org.mixvote.benchmarks.browser;
+
+import java.nio.ByteBuffer;
+import java.time.Duration;
+import java.util.Base64;
+import java.util.HexFormat;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ThreadLocalRandom;
+
+/**
+ * The requests of one release's voting page. Each method is one attempt at a step, and fails where
+ * the page would show an error. No signature or proof is verified.
+ */
+abstract class Page {
+  static final Duration NAVIGATION_TIMEOUT = Duration.ofSeconds(30);
+  static final Duration QUERY_TIMEOUT = Duration.ofSeconds(25);
+
+  /** A statement has its version, nonce, two log sizes and log id before the checkpoint's size. */
+  private static final int STATEMENT_CHECKPOINT_OFFSET = 1 + 32 + 8 + 8 + 32;
+
+  final Browser browser;
+  private long checkpointSize;
+
+  Page(Browser browser) {
+    this.browser = browser;
+  }
+
+  abstract CompletableFuture<?> loadPage();
+
+  /** Requests the status that the sign-in form shows. */
+  abstract CompletableFuture<?> fetchSchedule();
+
+  abstract CompletableFuture<?> signIn(int rollIndex);
+
+  /** Returns the log index of the ballot's receipt. */
+  abstract CompletableFuture<Long> castBallot(byte[] ballot);
+
+  /** Resolves the tracking code of a saved ballot, and looks up its credential. */
+  abstract CompletableFuture<?> checkReceipt(long logIndex, byte[] ballot);
+
+  abstract CompletableFuture<?> pollStatus();
+
+  abstract Duration choosePollDelay();
+
+  static int getRollIndex(byte[] ballot) {
+    return ByteBuffer.wrap(ballot).getInt(2);
+  }
+
+  final String appendQuery(String path) {
+    byte[] nonce = new byte[32];
+    ThreadLocalRandom.current().nextBytes(nonce);
+    return path + "?log_size=" + checkpointSize + "&nonce=" + HexFormat.of().formatHex(nonce);
+  }
+
+  final void readStatement(String statement) {
+    checkpointSize =
+        ByteBuffer.wrap(Base64.getDecoder().decode(statement)).getLong(STATEMENT_CHECKPOINT_OFFSET);
+  }
+
+  /** Returns the receipt's log index. A count in capitals is a wrong answer. */
+  final long readReceipt(Exchange exchange, byte[] expectedBallot) {
+    if (exchange.statusCode == 404 || exchange.statusCode == 422) {
+      browser.metrics.addCount("BALLOT_REFUSED_OR_ABSENT");
+    }
+    String[] sections = exchange.requireSuccess().parseJson().getString("receipt").split("\n\n", 3);
+    String[] proofLines = sections[0].split("\n", 4);
+    if (!proofLines[1].equals("extra " + Base64.getEncoder().encodeToString(expectedBallot))) {
+      browser.metrics.addCount("RECEIPT_OF_ANOTHER_ENTRY");
+      throw new Exchange.Failure("the receipt has another entry");
+    }
+    checkpointSize = Long.parseLong(sections[1].split("\n", 3)[1]);
+    return Long.parseLong(proofLines[2].substring("index ".length()));
+  }
+}
