@@ -98,6 +98,12 @@
         <version>4.2.20.Final</version>
       </dependency>
       <dependency>
+        <groupId>io.netty</groupId>
+        <artifactId>netty-tcnative-boringssl-static</artifactId>
+        <!-- The version that Netty's BOM names. -->
+        <version>2.0.85.Final</version>
+      </dependency>
+      <dependency>
         <groupId>io.vertx</groupId>
         <artifactId>vertx-openapi</artifactId>
         <version>5.2.3</version>

@@ -14,6 +14,7 @@ import org.mixvote.replica.api.ReplicaApi;
 import org.mixvote.transport.Futures;
 import org.mixvote.transport.http.HttpListener;
 import org.mixvote.transport.http.ListenerLimits;
+import org.mixvote.transport.http.NativeTls;
 import org.mixvote.trustee.node.ReloadedValue;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -56,6 +57,8 @@ final class PublicListener implements AutoCloseable {
               new ReloadedValue<>(
                   files.get().certificateChainFile().toString(), files.get()::readContent));
       options.setSsl(true).setKeyCertOptions(certificate.get().getValue().toOptions());
+      NativeTls.configureServer(
+          options, Replica.getBoardDirectory(configuration.dataDirectory()).resolve("native"));
     }
     HttpListener listener =
         Futures.await(
