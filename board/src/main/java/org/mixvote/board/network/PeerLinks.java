@@ -94,7 +94,7 @@ public final class PeerLinks implements AutoCloseable {
         vertx.getOrCreateContext(),
         () ->
             new AdmittingServerChannel(
-                connections, 1, TrustedProxies.NONE, /* concealsAddresses= */ false));
+                connections, serverOptions, TrustedProxies.NONE, /* concealsAddresses= */ false));
     try {
       Futures.await(
           vertx

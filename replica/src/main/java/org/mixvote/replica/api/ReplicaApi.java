@@ -18,6 +18,7 @@ import org.mixvote.replica.admission.BallotAdmission;
 import org.mixvote.replica.admission.BallotVerificationQueue;
 import org.mixvote.replica.admission.EntryAdmission;
 import org.mixvote.replica.status.StatusReporter;
+import org.mixvote.transport.admission.Activity;
 import org.mixvote.transport.admission.ClientId;
 import org.mixvote.transport.http.RequestLimit;
 import org.mixvote.transport.http.RouteHandler;
@@ -30,7 +31,13 @@ public final class ReplicaApi implements AutoCloseable {
   private static final ClientId LOCAL_TRUSTEE = ClientId.ofName("local");
 
   private final ApiExecutors executors = ApiExecutors.create();
-  private final Router publicRouter = new Router().allowCrossOriginRequests();
+  private final Router publicRouter =
+      new Router()
+          .allowCrossOriginRequests()
+          .classifyRequests("/v1/credentials/", Activity.VOTING)
+          .classifyRequests("/v1/ballots", Activity.VOTING)
+          .classifyRequests("/v1/status", Activity.WATCHING)
+          .classifyRequests("/v1/signed-status", Activity.WATCHING);
   private final Router nodeRouter = new Router();
   private final Map<String, LongSupplier> additionalCounters = new ConcurrentHashMap<>();
   private final EntryAdmission entryAdmission;

@@ -2,6 +2,7 @@ package org.mixvote.transport.admission;
 
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelOutboundBuffer;
+import io.netty.channel.ChannelPromise;
 import io.netty.channel.EventLoop;
 import io.netty.channel.socket.nio.NioSocketChannel;
 import io.vertx.core.MultiMap;
@@ -9,6 +10,7 @@ import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.SocketAddress;
 import java.nio.channels.SocketChannel;
+import java.time.Duration;
 import java.util.Optional;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
@@ -16,6 +18,7 @@ import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import org.mixvote.tlog.key.VerifyingKey;
 import org.mixvote.transport.admission.ConnectionTable.Refusal;
+import org.mixvote.transport.admission.ConnectionTable.State;
 
 /**
  * An incoming connection, which reports its state to a {@link ConnectionTable}. Once registered, it
@@ -31,8 +34,10 @@ public final class AcceptedChannel extends NioSocketChannel implements Connectio
   private ClientId client;
   private boolean isEstablished;
   private int requestCount;
+  private int consecutivePollCount;
+  private Duration handshakeTimeout = Duration.ZERO;
   private long idleStartNanos = System.nanoTime();
-  private @Nullable Future<?> idleTimer;
+  private @Nullable Future<?> timer;
   private volatile boolean isAborted;
   private volatile long lastWriteNanos = System.nanoTime();
 
@@ -52,19 +57,27 @@ public final class AcceptedChannel extends NioSocketChannel implements Connectio
   }
 
   /** Marks the connection as busy until {@link #endRequest}, and returns the request's client. */
-  public ClientId beginRequest(MultiMap headers) {
+  public ClientId beginRequest(MultiMap headers, Activity activity) {
     if (requestCount++ == 0) {
-      table.updateConnection(this, client, /* isBusy= */ true);
+      table.updateConnection(this, client, State.BUSY);
     }
-    return isProxy
-        ? proxies.findClientAddress(headers).map(ClientId::ofAddress).orElse(client)
-        : client;
+    Optional<InetAddress> forwardedAddress =
+        isProxy ? proxies.findClientAddress(headers) : Optional.empty();
+    if (forwardedAddress.isPresent()) {
+      return ClientId.ofAddress(forwardedAddress.get());
+    }
+    table.getHistory().recordActivity(client, activity);
+    consecutivePollCount = activity == Activity.WATCHING ? consecutivePollCount + 1 : 0;
+    return client;
   }
 
   public void endRequest() {
     if (--requestCount == 0) {
       idleStartNanos = System.nanoTime();
-      table.updateConnection(this, client, /* isBusy= */ false);
+      boolean isWatcher =
+          consecutivePollCount >= ClientHistory.WATCHER_POLL_COUNT
+              || (consecutivePollCount > 0 && getPriority() == Priority.WATCHER);
+      table.updateConnection(this, client, isWatcher ? State.WATCHING : State.IDLE);
     }
   }
 
@@ -94,35 +107,50 @@ public final class AcceptedChannel extends NioSocketChannel implements Connectio
     return reportedAddress;
   }
 
-  void startAdmission(Function<EventLoop, HandshakeQueue> handshakeQueues) {
+  /** Starts the timers, once the channel has an event loop, before which it cannot be closed. */
+  @Override
+  protected void doRegister(ChannelPromise promise) {
+    var _ = closeFuture().addListener(_ -> releaseResources());
+    super.doRegister(promise);
+    if (isAborted) {
+      abortConnection();
+    } else if (handshakeTimeout.isZero()) {
+      completeHandshake(Optional.empty());
+    } else {
+      scheduleTimer(this::expireHandshake, handshakeTimeout.toNanos());
+    }
+  }
+
+  /** A {@code handshakeTimeout} of zero means that the listener has no TLS. */
+  void startAdmission(
+      Duration handshakeTimeout, Function<EventLoop, HandshakeScheduler> schedulers) {
+    this.handshakeTimeout = handshakeTimeout;
     if (isProxy && proxies.header() == TrustedProxies.Header.PROXY_PROTOCOL) {
       ProxyProtocolHandler.installHandlers(this);
     }
-    pipeline().addLast(new HandshakeGate(this, handshakeQueues));
-    table.addConnection(this, identifyHandshake());
-  }
-
-  /** Runs once the channel has an event loop, before which it cannot be closed. */
-  void startMonitoring() {
-    var _ = closeFuture().addListener(_ -> releaseResources());
-    if (isAborted) {
-      abortConnection();
-    } else if (table.getLimits().idleTimeout().isPositive()) {
-      idleStartNanos = System.nanoTime();
-      checkIdleTimeout();
+    if (handshakeTimeout.isPositive()) {
+      pipeline().addLast(new HandshakeGate(this, schedulers));
     }
+    table.addConnection(this, identifyHandshake());
   }
 
   void setClientAddress(InetAddress address) {
     client = ClientId.ofAddress(address);
+    table.updateConnection(this, client, isEstablished ? State.IDLE : State.WAITING);
   }
 
   ClientId identifyHandshake() {
     return table.identifyHandshake(client);
   }
 
-  boolean isAborted() {
-    return isAborted;
+  Priority getPriority() {
+    return table.getHistory().getPriority(client);
+  }
+
+  /** Returns false if the connection has been evicted. From here on, TLS has its own timeout. */
+  boolean tryStartHandshake() {
+    cancelTimer();
+    return table.updateConnection(this, identifyHandshake(), State.HANDSHAKING);
   }
 
   void refuseConnection(Refusal reason) {
@@ -137,8 +165,17 @@ public final class AcceptedChannel extends NioSocketChannel implements Connectio
       client = ClientId.ofKey(nodeKey.get());
       table.admitKey(this, client, address);
     } else {
-      table.updateConnection(this, client, /* isBusy= */ false);
+      table.updateConnection(this, client, State.IDLE);
     }
+    if (table.getLimits().idleTimeout().isPositive()) {
+      checkIdleTimeout();
+    }
+  }
+
+  private void expireHandshake() {
+    HandshakeGate gate = pipeline().get(HandshakeGate.class);
+    refuseConnection(
+        gate != null && gate.isQueued() ? Refusal.HANDSHAKE_QUEUE : Refusal.HANDSHAKE_FAILURE);
   }
 
   private void checkIdleTimeout() {
@@ -146,21 +183,25 @@ public final class AcceptedChannel extends NioSocketChannel implements Connectio
     long idleNanos = requestCount > 0 ? 0 : System.nanoTime() - idleStartNanos;
     if (idleNanos < timeoutNanos) {
       long intervalNanos = table.getLimits().computeShortIdleTimeout().toNanos();
-      scheduleIdleTask(this::checkIdleTimeout, intervalNanos - idleNanos % intervalNanos);
+      scheduleTimer(this::checkIdleTimeout, intervalNanos - idleNanos % intervalNanos);
     } else {
-      scheduleIdleTask(this::abortConnection, timeoutNanos);
+      scheduleTimer(this::abortConnection, timeoutNanos);
       var _ = close();
     }
   }
 
-  private void scheduleIdleTask(Runnable task, long delayNanos) {
-    idleTimer = eventLoop().schedule(task, delayNanos, TimeUnit.NANOSECONDS);
+  private void scheduleTimer(Runnable task, long delayNanos) {
+    timer = eventLoop().schedule(task, delayNanos, TimeUnit.NANOSECONDS);
+  }
+
+  private void cancelTimer() {
+    if (timer != null) {
+      timer.cancel(false);
+    }
   }
 
   private void releaseResources() {
-    if (idleTimer != null) {
-      idleTimer.cancel(false);
-    }
+    cancelTimer();
     if (isEstablished) {
       table.removeConnection(this);
     } else {

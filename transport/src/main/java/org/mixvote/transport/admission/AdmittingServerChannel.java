@@ -2,8 +2,10 @@ package org.mixvote.transport.admission;
 
 import io.netty.channel.EventLoop;
 import io.netty.channel.socket.nio.NioServerSocketChannel;
+import io.vertx.core.net.NetServerOptions;
 import java.io.IOException;
 import java.nio.channels.SocketChannel;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
@@ -13,35 +15,34 @@ import java.util.concurrent.ConcurrentHashMap;
  * connection only after its handshake, when the descriptor and the processor time are spent.
  */
 public final class AdmittingServerChannel extends NioServerSocketChannel {
-  private static final int MAXIMUM_QUEUE_CAPACITY = 1024;
 
   private final ConnectionTable table;
   private final TrustedProxies proxies;
   private final boolean concealsAddresses;
-  private final int queueCapacity;
-  private final Map<EventLoop, HandshakeQueue> handshakeQueues = new ConcurrentHashMap<>();
+  private final Duration handshakeTimeout;
+  private final Map<EventLoop, HandshakeScheduler> schedulers = new ConcurrentHashMap<>();
 
   /**
    * Opens an unbound socket.
    *
-   * @param eventLoopCount the event loops that serve its connections
+   * @param options the server's, of which it reads the TLS settings
    * @param concealsAddresses whether Netty, Vert.x and the TLS engine see the wildcard address in
    *     place of each peer's, so that none of their log messages and exceptions can contain it
    */
   public AdmittingServerChannel(
       ConnectionTable table,
-      int eventLoopCount,
+      NetServerOptions options,
       TrustedProxies proxies,
       boolean concealsAddresses) {
     this.table = table;
     this.proxies = proxies;
     this.concealsAddresses = concealsAddresses;
-    // The queues must fill before the table, which would evict handshakes that are half done.
-    queueCapacity =
-        Math.clamp(
-            table.getLimits().maximumHandshakeCount() / 2 / eventLoopCount,
-            1,
-            MAXIMUM_QUEUE_CAPACITY);
+    handshakeTimeout =
+        options.isSsl()
+            ? Duration.of(
+                options.getSslHandshakeTimeout(),
+                options.getSslHandshakeTimeoutUnit().toChronoUnit())
+            : Duration.ZERO;
   }
 
   @Override
@@ -55,12 +56,18 @@ public final class AdmittingServerChannel extends NioServerSocketChannel {
       return 0;
     }
     AcceptedChannel channel = new AcceptedChannel(this, socket, table, proxies, concealsAddresses);
-    channel.startAdmission(this::getHandshakeQueue);
+    channel.startAdmission(handshakeTimeout, this::getScheduler);
     channels.add(channel);
     return 1;
   }
 
-  private HandshakeQueue getHandshakeQueue(EventLoop loop) {
-    return handshakeQueues.computeIfAbsent(loop, _ -> new HandshakeQueue(loop, queueCapacity));
+  @Override
+  protected void doClose() throws Exception {
+    super.doClose();
+    table.abortWaitingConnections();
+  }
+
+  private HandshakeScheduler getScheduler(EventLoop loop) {
+    return schedulers.computeIfAbsent(loop, _ -> new HandshakeScheduler(loop, System::nanoTime));
   }
 }

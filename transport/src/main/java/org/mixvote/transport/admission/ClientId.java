@@ -49,6 +49,10 @@ public record ClientId(List<String> groups) {
         : ofAddress(peer.getAddress());
   }
 
+  public String getNetwork() {
+    return groups.getFirst();
+  }
+
   ClientId nestInGroup(String group) {
     return new ClientId(Stream.concat(Stream.of(group), groups.stream()).toList());
   }

@@ -4,26 +4,59 @@ import java.time.Duration;
 import java.util.Comparator;
 import java.util.EnumMap;
 import java.util.HashMap;
-import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
 import java.util.TreeMap;
+import java.util.function.LongSupplier;
+import java.util.stream.Stream;
 
 /**
- * Decides which connections of one listening socket stay open. At a limit it evicts the longest
- * idle connection under ordinary load, and otherwise one of the heaviest client, so holding
- * connections excludes nobody else. Thread-safe.
+ * Decides which connections of one listening socket stay open. At a limit it evicts the one that is
+ * worth least under ordinary load, and otherwise one of the heaviest client, so holding connections
+ * excludes nobody else. Thread-safe.
  */
 public final class ConnectionTable {
+  /** A started handshake is not evicted for this long, unless its network holds a large share. */
+  static final Duration HANDSHAKE_GRACE_PERIOD = Duration.ofSeconds(3);
+
+  /** A network's share of a limit is large above 1/32, in any one state. */
+  private static final int NETWORK_SHARE_DIVISOR = 32;
+
+  private static final int WATCHER_SHARE_DIVISOR = 4;
+  private static final int HISTORY_SLOTS_PER_CONNECTION = 64;
+
   /** Why a connection was refused or closed. */
   enum Refusal {
     DESCRIPTOR_LIMIT,
     CONNECTION_LIMIT,
     IDLE_EVICTION,
     KEY_QUOTA,
+    WATCHER_QUOTA,
     HANDSHAKE_LIMIT,
     HANDSHAKE_QUEUE,
     HANDSHAKE_FAILURE
+  }
+
+  enum State {
+    IDLE(0),
+
+    /** Idle, and the last requests were polls of the status. */
+    WATCHING(0),
+
+    /** Accepted, and nothing has been spent on it. */
+    WAITING(8),
+
+    HANDSHAKING(8),
+    BUSY(16);
+
+    /** How many connections a network may hold before they are evicted like idle ones. */
+    private final int evictionAllowance;
+
+    State(int evictionAllowance) {
+      this.evictionAllowance = evictionAllowance;
+    }
   }
 
   interface Connection {
@@ -31,36 +64,26 @@ public final class ConnectionTable {
     void abortConnection();
   }
 
-  /**
-   * The connections in one state.
-   *
-   * @param evictionAllowance how many a network may hold before they are evicted like idle ones
-   */
-  private record State(FairShareTable<Connection> connections, int evictionAllowance) {
-    int computeEvictionPriority() {
-      return connections.countItemsOfHeaviestNetwork() - evictionAllowance;
-    }
-  }
-
-  /** A network's share is large above 1/32 of the connection limit, in any one state. */
-  private static final int NETWORK_SHARE_DIVISOR = 32;
+  private record Entry(State state, long startNanos) {}
 
   private final ConnectionLimits limits;
-  private final FairShareTable<Connection> handshaking = new FairShareTable<>();
-
-  /** The subset of {@link #handshaking} that the handshake limit may evict. */
-  private final FairShareTable<Connection> evictableHandshakes = new FairShareTable<>();
-
-  private final FairShareTable<Connection> idle = new FairShareTable<>();
-  private final FairShareTable<Connection> busy = new FairShareTable<>();
-  private final List<State> states =
-      List.of(new State(idle, 0), new State(handshaking, 8), new State(busy, 16));
+  private final LongSupplier nanoClock;
+  private final ClientHistory history;
+  private final Map<Connection, Entry> entries = new HashMap<>();
+  private final Map<State, FairShareTable<Connection>> tables = new EnumMap<>(State.class);
   private final Map<ClientId, ClientId> addressesByKey = new HashMap<>();
   private final Map<Refusal, Long> refusalCounts = new EnumMap<>(Refusal.class);
   private int descriptorCount;
 
   public ConnectionTable(ConnectionLimits limits) {
+    this(limits, System::nanoTime);
+  }
+
+  ConnectionTable(ConnectionLimits limits, LongSupplier nanoClock) {
     this.limits = limits;
+    this.nanoClock = nanoClock;
+    Stream.of(State.values()).forEach(state -> tables.put(state, new FairShareTable<>()));
+    history = new ClientHistory(HISTORY_SLOTS_PER_CONNECTION * limits.maximumCount(), nanoClock);
   }
 
   /** Returns the number of sockets, unfinished handshakes and closing ones included. */
@@ -81,13 +104,17 @@ public final class ConnectionTable {
    * Closing an idle connection can fail a request on its way, so it is hastened only under load.
    */
   Duration computeIdleTimeout() {
-    return idle.countItems() + busy.countItems() > limits.maximumCount() / 2
+    return countConnections(State.IDLE) + countConnections(State.BUSY) > limits.maximumCount() / 2
         ? limits.computeShortIdleTimeout()
         : limits.idleTimeout();
   }
 
   ConnectionLimits getLimits() {
     return limits;
+  }
+
+  ClientHistory getHistory() {
+    return history;
   }
 
   synchronized boolean tryAcquireDescriptor() {
@@ -115,41 +142,57 @@ public final class ConnectionTable {
   }
 
   synchronized void addConnection(Connection connection, ClientId client) {
-    if (handshaking.countItems() >= limits.maximumHandshakeCount()) {
-      evictHandshake();
-    } else if (handshaking.countItems() + idle.countItems() + busy.countItems()
-        >= limits.maximumCount()) {
-      if (isOrdinaryLoad()) {
-        evictConnection(idle.findOldestItem().orElseThrow(), Refusal.IDLE_EVICTION);
-      } else {
-        evictHeaviestConnection();
+    int unfinishedCount = countConnections(State.WAITING) + countConnections(State.HANDSHAKING);
+    if (unfinishedCount >= limits.maximumHandshakeCount()) {
+      Connection evicted =
+          findStalledHandshake(client).or(this::findWaitingConnection).orElse(connection);
+      putConnection(connection, client, State.WAITING);
+      evictConnection(evicted, Refusal.HANDSHAKE_LIMIT);
+    } else {
+      if (entries.size() >= limits.maximumCount()) {
+        evictForConnectionLimit();
       }
+      putConnection(connection, client, State.WAITING);
     }
-    handshaking.addItem(client, connection);
-    evictableHandshakes.addItem(client, connection);
   }
 
   /** Makes room for one more connection of {@code key}, at the expense of that key alone. */
   synchronized void admitKey(Connection connection, ClientId key, ClientId address) {
     addressesByKey.put(key, address);
+    FairShareTable<Connection> idle = getTable(State.IDLE);
+    FairShareTable<Connection> busy = getTable(State.BUSY);
     if (idle.countItems(key) + busy.countItems(key) >= limits.maximumCountPerKey()) {
       evictConnection(
           idle.findOldestItem(key).or(() -> busy.findOldestItem(key)).orElseThrow(),
           Refusal.KEY_QUOTA);
     }
-    updateConnection(connection, key, /* isBusy= */ false);
+    updateConnection(connection, key, State.IDLE);
   }
 
-  /** Records the state of an established connection, unless it has been removed. */
-  synchronized void updateConnection(Connection connection, ClientId client, boolean isBusy) {
-    if (removeConnection(connection)) {
-      (isBusy ? busy : idle).addItem(client, connection);
+  /** Records a connection's state, and returns false if it has been removed. */
+  synchronized boolean updateConnection(Connection connection, ClientId client, State state) {
+    if (!removeConnection(connection)) {
+      return false;
     }
+    if (state == State.WATCHING
+        && countConnections(state) >= limits.maximumCount() / WATCHER_SHARE_DIVISOR) {
+      // Watchers poll in a cycle, so evicting the oldest would close each just before its next use.
+      getTable(state)
+          .findNewestItem()
+          .ifPresent(last -> evictConnection(last, Refusal.WATCHER_QUOTA));
+    }
+    putConnection(connection, client, state);
+    return true;
   }
 
   synchronized void evictConnection(Connection connection, Refusal reason) {
     recordRefusal(connection, reason);
     connection.abortConnection();
+  }
+
+  /** Closes the connections that the server does not know yet. */
+  synchronized void abortWaitingConnections() {
+    getTable(State.WAITING).listOldestItems(_ -> true).forEach(Connection::abortConnection);
   }
 
   /** Removes a connection that is closing, and counts only the first reason. */
@@ -160,44 +203,83 @@ public final class ConnectionTable {
   }
 
   synchronized boolean removeConnection(Connection connection) {
-    evictableHandshakes.removeItem(connection);
-    return busy.removeItem(connection)
-        || idle.removeItem(connection)
-        || handshaking.removeItem(connection);
+    Entry entry = entries.remove(connection);
+    return entry != null && getTable(entry.state()).removeItem(connection);
+  }
+
+  private void putConnection(Connection connection, ClientId client, State state) {
+    entries.put(connection, new Entry(state, nanoClock.getAsLong()));
+    getTable(state).addItem(client, connection);
   }
 
   /**
-   * Tells whether most connections are idle and no network holds a large share. A carrier's NAT is
-   * always the heaviest network, and would otherwise lose connections that its voters are using.
+   * New arrivals must not evict handshakes that would finish, or their retries sustain an overload.
+   * Handshakes that never finish must not exclude new arrivals either.
+   */
+  private Optional<Connection> findStalledHandshake(ClientId newClient) {
+    FairShareTable<Connection> handshakes = getTable(State.HANDSHAKING);
+    if (handshakes.countItems() <= limits.maximumHandshakeCount() / 2) {
+      return Optional.empty();
+    }
+    return handshakes
+        .findItemOfHeavierClient(newClient)
+        .filter(_ -> hasHeavyNetwork(State.HANDSHAKING, limits.maximumHandshakeCount()))
+        .or(() -> handshakes.findOldestItem().filter(this::hasExceededGracePeriod));
+  }
+
+  private boolean hasExceededGracePeriod(Connection connection) {
+    long startNanos = Objects.requireNonNull(entries.get(connection)).startNanos();
+    return nanoClock.getAsLong() - startNanos > HANDSHAKE_GRACE_PERIOD.toNanos();
+  }
+
+  private Optional<Connection> findWaitingConnection() {
+    return hasHeavyNetwork(State.WAITING, limits.maximumHandshakeCount())
+        ? getTable(State.WAITING).findHeaviestItem()
+        : getTable(State.WAITING).findOldestItem();
+  }
+
+  private void evictForConnectionLimit() {
+    if (countConnections(State.WATCHING) > 0) {
+      evictConnection(
+          getTable(State.WATCHING).findNewestItem().orElseThrow(), Refusal.WATCHER_QUOTA);
+    } else if (isOrdinaryLoad()) {
+      evictConnection(getTable(State.IDLE).findOldestItem().orElseThrow(), Refusal.IDLE_EVICTION);
+    } else {
+      State state =
+          Stream.of(State.values())
+              .filter(candidate -> countConnections(candidate) > 0)
+              .max(Comparator.comparingInt(this::computeEvictionPriority))
+              .orElseThrow();
+      evictConnection(
+          getTable(state).findHeaviestItem().orElseThrow(),
+          state == State.IDLE ? Refusal.IDLE_EVICTION : Refusal.CONNECTION_LIMIT);
+    }
+  }
+
+  /**
+   * Tells whether most admitted connections are idle and no network holds a large share. A
+   * carrier's NAT is always the heaviest network, and would otherwise lose connections that are in
+   * use.
    */
   private boolean isOrdinaryLoad() {
-    int maximumCountPerNetwork = limits.maximumCount() / NETWORK_SHARE_DIVISOR;
-    return idle.countItems() >= limits.maximumCount() / 2
-        && states.stream()
-            .allMatch(
-                state ->
-                    state.connections().countItemsOfHeaviestNetwork() <= maximumCountPerNetwork);
+    return 2 * countConnections(State.IDLE) > entries.size() - countConnections(State.WAITING)
+        && Stream.of(State.values())
+            .noneMatch(state -> hasHeavyNetwork(state, limits.maximumCount()));
   }
 
-  /**
-   * Evicts from the newer half of the handshakes. The older half can finish at any arrival rate, so
-   * retries cannot sustain an overload. If it stalls, the newer half still admits every client.
-   */
-  private void evictHandshake() {
-    while (evictableHandshakes.countItems() > Math.ceilDiv(limits.maximumHandshakeCount(), 2)) {
-      evictableHandshakes.removeItem(evictableHandshakes.findOldestItem().orElseThrow());
-    }
-    evictConnection(evictableHandshakes.findHeaviestItem().orElseThrow(), Refusal.HANDSHAKE_LIMIT);
+  private boolean hasHeavyNetwork(State state, int limit) {
+    return getTable(state).countItemsOfHeaviestNetwork() > limit / NETWORK_SHARE_DIVISOR;
   }
 
-  private void evictHeaviestConnection() {
-    State state =
-        states.stream()
-            .filter(candidate -> candidate.connections().countItems() > 0)
-            .max(Comparator.comparingInt(State::computeEvictionPriority))
-            .orElseThrow();
-    evictConnection(
-        state.connections().findHeaviestItem().orElseThrow(),
-        state.connections().equals(idle) ? Refusal.IDLE_EVICTION : Refusal.CONNECTION_LIMIT);
+  private int computeEvictionPriority(State state) {
+    return getTable(state).countItemsOfHeaviestNetwork() - state.evictionAllowance;
+  }
+
+  private int countConnections(State state) {
+    return getTable(state).countItems();
+  }
+
+  private FairShareTable<Connection> getTable(State state) {
+    return Objects.requireNonNull(tables.get(state));
   }
 }

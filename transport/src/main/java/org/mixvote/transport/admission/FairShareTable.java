@@ -43,7 +43,7 @@ public final class FairShareTable<T> {
     boolean hasRoom =
         root.count < capacity
             || (root.count < 2L * capacity
-                && root.countChildItems(client.groups().getFirst())
+                && root.countChildItems(client.getNetwork())
                     < Math.max(1, capacity / RESERVE_NETWORK_COUNT));
     if (hasRoom) {
       addItem(client, item);
@@ -61,7 +61,7 @@ public final class FairShareTable<T> {
 
   /** Tells whether the network of {@code client} holds an item. */
   public synchronized boolean containsNetwork(ClientId client) {
-    return root.countChildItems(client.groups().getFirst()) > 0;
+    return root.countChildItems(client.getNetwork()) > 0;
   }
 
   /** Returns whether the table contained {@code item}. */
@@ -91,6 +91,10 @@ public final class FairShareTable<T> {
    */
   public synchronized List<T> listOldestItems(Predicate<T> condition) {
     return clientsByItem.keySet().stream().takeWhile(condition).toList();
+  }
+
+  synchronized Optional<T> findNewestItem() {
+    return root.count == 0 ? Optional.empty() : Optional.of(clientsByItem.lastEntry().getKey());
   }
 
   synchronized Optional<T> findOldestItem(ClientId client) {
@@ -134,6 +138,21 @@ public final class FairShareTable<T> {
       group = child;
     }
     T item = group.items.getFirst();
+    removeItem(item);
+    return Optional.of(item);
+  }
+
+  /** Removes the newest item of a network's newest client, in round-robin order of networks. */
+  synchronized Optional<T> pollNewestItem() {
+    if (root.count == 0) {
+      return Optional.empty();
+    }
+    Group group = root.children.firstEntry().getValue();
+    root.children.putLast(group.name, group);
+    while (group.items.isEmpty()) {
+      group = group.children.lastEntry().getValue();
+    }
+    T item = group.items.getLast();
     removeItem(item);
     return Optional.of(item);
   }

@@ -2,110 +2,92 @@ package org.mixvote.transport.admission;
 
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
+import io.netty.channel.ChannelHandler;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.EventLoop;
 import io.netty.channel.SimpleChannelInboundHandler;
 import io.netty.handler.ssl.SslHandler;
-import java.util.Optional;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import org.mixvote.transport.NodeTls;
 import org.mixvote.transport.admission.ConnectionTable.Refusal;
 
 /**
- * Withholds a connection's handshake messages from TLS until a {@link HandshakeQueue} runs them.
+ * Holds a TLS connection's first record until a {@link HandshakeScheduler} admits it. Until then it
+ * also withholds the server's channel initializer, so that the connection has no TLS engine.
  */
-final class HandshakeGate extends SimpleChannelInboundHandler<ByteBuf>
-    implements HandshakeQueue.Handshake {
-  /** Below this, reading continues, so that a client that disconnects costs no handshake. */
-  private static final int READ_AHEAD_BYTE_COUNT = 8192;
+final class HandshakeGate extends SimpleChannelInboundHandler<ByteBuf> implements Runnable {
+  /** Above the largest record. Reading continues below it, to notice a client that has left. */
+  private static final int READ_AHEAD_BYTE_COUNT = 20_000;
 
   private final AcceptedChannel channel;
-  private final Function<EventLoop, HandshakeQueue> queues;
-  private @Nullable ByteBuf pendingBytes;
-  private boolean hasStarted;
-  private boolean isEstablished;
+  private final Function<EventLoop, HandshakeScheduler> schedulers;
+  private final ByteBuf pendingBytes = Unpooled.buffer(0);
+  private @Nullable ChannelHandler initializer;
+  private boolean isQueued;
 
-  HandshakeGate(AcceptedChannel channel, Function<EventLoop, HandshakeQueue> queues) {
+  HandshakeGate(AcceptedChannel channel, Function<EventLoop, HandshakeScheduler> schedulers) {
     this.channel = channel;
-    this.queues = queues;
+    this.schedulers = schedulers;
   }
 
+  boolean isQueued() {
+    return isQueued;
+  }
+
+  /** Netty calls this at the registration, before the initializer that follows the gate. */
   @Override
-  public void channelRegistered(ChannelHandlerContext context) {
-    channel.startMonitoring();
-    context.fireChannelRegistered();
+  public void handlerAdded(ChannelHandlerContext context) {
+    initializer = context.pipeline().removeLast();
   }
 
   @Override
   public void channelInactive(ChannelHandlerContext context) {
-    getQueue().removeHandshake(this);
-    context.fireChannelInactive();
+    schedulers.apply(channel.eventLoop()).removeHandshake(this);
+  }
+
+  @Override
+  public void exceptionCaught(ChannelHandlerContext context, Throwable failure) {
+    channel.refuseConnection(Refusal.HANDSHAKE_FAILURE);
   }
 
   @Override
   protected void channelRead0(ChannelHandlerContext context, ByteBuf bytes) {
-    if (context.pipeline().get(SslHandler.class) == null) {
-      channel.completeHandshake(Optional.empty());
-      context.fireChannelRead(bytes.retain()).pipeline().remove(this);
-      return;
-    }
-    boolean isQueued = pendingBytes != null;
-    pendingBytes =
-        (pendingBytes == null ? Unpooled.buffer(bytes.readableBytes()) : pendingBytes)
-            .writeBytes(bytes);
-    if (!isEstablished) {
-      channel.config().setAutoRead(pendingBytes.readableBytes() < READ_AHEAD_BYTE_COUNT);
-    }
-    if (!isQueued) {
-      getQueue().addHandshake(channel.identifyHandshake(), this, hasStarted);
+    pendingBytes.writeBytes(bytes);
+    channel.config().setAutoRead(pendingBytes.readableBytes() < READ_AHEAD_BYTE_COUNT);
+    if (!isQueued && FirstRecord.isComplete(pendingBytes)) {
+      isQueued = true;
+      schedulers
+          .apply(channel.eventLoop())
+          .addHandshake(
+              this,
+              channel.identifyHandshake(),
+              channel.getPriority(),
+              FirstRecord.offersResumption(pendingBytes));
     }
   }
 
+  /** Starts the handshake. */
   @Override
-  public void processMessages() {
+  public void run() {
     ChannelHandlerContext context = channel.pipeline().context(this);
-    SslHandler tls = channel.pipeline().get(SslHandler.class);
-    ByteBuf bytes = pendingBytes;
-    if (context == null || tls == null || bytes == null || channel.isAborted()) {
+    if (context == null || initializer == null || !channel.tryStartHandshake()) {
       return;
     }
-    if (!hasStarted) {
-      hasStarted = true;
-      var _ = tls.handshakeFuture().addListener(_ -> completeHandshake(tls));
-    }
-    pendingBytes = null;
-    if (isEstablished) {
+    SslHandler tls = channel.pipeline().addLast(initializer).get(SslHandler.class);
+    if (tls != null) {
+      // The listener runs before the requests that follow the handshake are decoded.
+      var _ =
+          tls.handshakeFuture()
+              .addListener(
+                  handshake -> {
+                    if (handshake.isSuccess()) {
+                      channel.completeHandshake(NodeTls.findPeerKey(tls.engine().getSession()));
+                    }
+                  });
       channel.pipeline().remove(this);
-    } else {
       channel.config().setAutoRead(true);
+      channel.pipeline().fireChannelRead(pendingBytes).fireChannelReadComplete();
     }
-    context.fireChannelRead(bytes).fireChannelReadComplete();
-  }
-
-  @Override
-  public void refuseHandshake() {
-    channel.refuseConnection(Refusal.HANDSHAKE_QUEUE);
-  }
-
-  /** Runs before the requests that follow the handshake's last message are decoded. */
-  private void completeHandshake(SslHandler tls) {
-    if (!tls.handshakeFuture().isSuccess()) {
-      return;
-    }
-    isEstablished = true;
-    channel.completeHandshake(NodeTls.findPeerKey(tls.engine().getSession()));
-    if (pendingBytes == null) {
-      channel.pipeline().remove(this);
-    } else {
-      // These arrived during a task on a worker thread. TLS is not reentrant, so they follow later.
-      getQueue().removeHandshake(this);
-      channel.config().setAutoRead(true);
-      channel.eventLoop().execute(this::processMessages);
-    }
-  }
-
-  private HandshakeQueue getQueue() {
-    return queues.apply(channel.eventLoop());
   }
 }

@@ -106,10 +106,7 @@ public final class HttpListener {
                   context,
                   () ->
                       new AdmittingServerChannel(
-                          listener.connections,
-                          limits.eventLoopCount(),
-                          proxies,
-                          /* concealsAddresses= */ true));
+                          listener.connections, options, proxies, /* concealsAddresses= */ true));
               return listener.startServer(address, limits);
             };
     CompletableFuture<HttpListener> result = new CompletableFuture<>();

@@ -33,7 +33,7 @@ final class PermitQueue {
   }
 
   boolean tryAddWaiter(ServerExchange exchange, CompletableFuture<Void> permit) {
-    String network = getNetwork(exchange.getClient());
+    String network = exchange.getClient().getNetwork();
     if (waitersByNetwork.size() >= maximumNetworkCount && !waitersByNetwork.containsKey(network)) {
       return false;
     }
@@ -44,7 +44,7 @@ final class PermitQueue {
 
   /** Offers a permit to the first waiter in the network of {@code client}. */
   void offerPermit(ClientId client, Predicate<ServerExchange> admission) {
-    offerPermit(getNetwork(client), admission);
+    offerPermit(client.getNetwork(), admission);
   }
 
   /** Offers a permit to each network in order. One that takes it moves to the end. */
@@ -78,9 +78,5 @@ final class PermitQueue {
       }
       admitted.permit().complete(null);
     }
-  }
-
-  static String getNetwork(ClientId client) {
-    return client.groups().getFirst();
   }
 }

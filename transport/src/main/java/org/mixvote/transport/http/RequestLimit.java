@@ -171,9 +171,9 @@ public final class RequestLimit {
 
   /** Takes over the permit of an ended exchange of the same network. */
   private boolean tryContinueTurn(ServerExchange exchange) {
-    String network = PermitQueue.getNetwork(exchange.getClient());
+    String network = exchange.getClient().getNetwork();
     for (ServerExchange idle : endNanosByIdleHolder.keySet()) {
-      if (PermitQueue.getNetwork(idle.getClient()).equals(network)) {
+      if (idle.getClient().getNetwork().equals(network)) {
         turnStartNanosByHolder.put(exchange, turnStartNanosByHolder.remove(idle));
         removeHolder(idle);
         holders.addItem(exchange.getClient(), exchange);

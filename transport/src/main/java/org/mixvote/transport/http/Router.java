@@ -3,11 +3,13 @@ package org.mixvote.transport.http;
 import io.vertx.core.http.HttpMethod;
 import io.vertx.core.http.HttpServerRequest;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.function.UnaryOperator;
+import org.mixvote.transport.admission.Activity;
 
 /**
  * The routes of one listener; add all of them before the listener starts.
@@ -19,6 +21,7 @@ import java.util.function.UnaryOperator;
  */
 public final class Router {
   private final List<Route> routes = new ArrayList<>();
+  private final Map<String, Activity> activitiesByPathPrefix = new HashMap<>();
   private boolean allowsCrossOriginRequests;
   private volatile boolean isStopping;
 
@@ -64,6 +67,12 @@ public final class Router {
     return this;
   }
 
+  /** Makes the requests whose path starts with {@code pathPrefix} count as {@code activity}. */
+  public Router classifyRequests(String pathPrefix, Activity activity) {
+    activitiesByPathPrefix.put(pathPrefix, activity);
+    return this;
+  }
+
   /** Returns the distinct limits of all routes. */
   public List<RequestLimit> getLimits() {
     return routes.stream().map(Route::limit).distinct().toList();
@@ -81,7 +90,8 @@ public final class Router {
   }
 
   void dispatchRequest(HttpServerRequest request, TransferMonitor transferMonitor) {
-    ServerExchange exchange = new ServerExchange(request, transferMonitor);
+    String path = Objects.requireNonNullElse(request.path(), "");
+    ServerExchange exchange = new ServerExchange(request, findActivity(path), transferMonitor);
     if (allowsCrossOriginRequests) {
       request
           .response()
@@ -109,7 +119,7 @@ public final class Router {
           new HttpStatusException(503, "stopping", "the server is shutting down").toResponse());
       return;
     }
-    String path = Objects.requireNonNullElse(request.path(), "");
+
     List<String> segments = Route.splitPath(path);
     HttpMethod method =
         request.method().equals(HttpMethod.HEAD) ? HttpMethod.GET : request.method();
@@ -131,6 +141,15 @@ public final class Router {
                     405, "method_not_allowed", path + " does not support " + request.method())
                 .toResponse()
                 .withHeader("allow", String.join(", ", allowedMethods)));
+  }
+
+  private Activity findActivity(String path) {
+    for (Map.Entry<String, Activity> rule : activitiesByPathPrefix.entrySet()) {
+      if (path.startsWith(rule.getKey())) {
+        return rule.getValue();
+      }
+    }
+    return Activity.OTHER;
   }
 
   private static Response createPreflightResponse() {

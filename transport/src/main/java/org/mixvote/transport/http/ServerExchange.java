@@ -21,6 +21,7 @@ import org.mixvote.common.VerificationException;
 import org.mixvote.transport.Futures;
 import org.mixvote.transport.VertxInternals;
 import org.mixvote.transport.admission.AcceptedChannel;
+import org.mixvote.transport.admission.Activity;
 import org.mixvote.transport.admission.ClientId;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -58,13 +59,13 @@ final class ServerExchange {
   private Buffer body = Buffer.buffer(0);
   private volatile boolean isReading = true;
 
-  ServerExchange(HttpServerRequest request, TransferMonitor transferMonitor) {
+  ServerExchange(HttpServerRequest request, Activity activity, TransferMonitor transferMonitor) {
     this.request = request;
     this.transferMonitor = transferMonitor;
     channel =
         (AcceptedChannel)
             VertxInternals.findHandlerContext(request.connection()).orElseThrow().channel();
-    client = channel.beginRequest(request.headers());
+    client = channel.beginRequest(request.headers(), activity);
   }
 
   ClientId getClient() {

@@ -8,16 +8,12 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.EnumSource.Mode;
+import org.mixvote.transport.admission.ConnectionTable.State;
 
 /** Checks which connection a full {@link ConnectionTable} evicts. */
 class ConnectionEvictionTest {
   private static final int MAXIMUM_COUNT = 3200;
-
-  enum State {
-    HANDSHAKING,
-    IDLE,
-    BUSY
-  }
 
   private final ConnectionTable table =
       new ConnectionTable(
@@ -25,7 +21,7 @@ class ConnectionEvictionTest {
   private final List<String> evictedNetworks = new ArrayList<>();
 
   @ParameterizedTest
-  @EnumSource
+  @EnumSource(names = "WATCHING", mode = Mode.EXCLUDE)
   void carrierKeepsItsNewConnectionsWhileOthersHaveLongBeenIdle(State state) {
     addIdleVoters(MAXIMUM_COUNT);
 
@@ -35,7 +31,7 @@ class ConnectionEvictionTest {
   }
 
   @ParameterizedTest
-  @EnumSource
+  @EnumSource(names = "WATCHING", mode = Mode.EXCLUDE)
   void networkWithALargeShareDisplacesOnlyItsOwnConnections(State state) {
     addIdleVoters(MAXIMUM_COUNT - 101);
 
@@ -55,6 +51,35 @@ class ConnectionEvictionTest {
     assertThat(evictedNetworks).hasSize(10).allMatch(network -> network.startsWith("flooder"));
   }
 
+  @Test
+  void carrierKeepsItsIdleConnectionsWhileNewArrivalsWait() {
+    addIdleVoters(MAXIMUM_COUNT / 2);
+    addConnections("carrier", State.IDLE, 100);
+
+    for (int index = 0; index < MAXIMUM_COUNT; index++) {
+      addConnections("newcomer " + index, State.WAITING, 1);
+    }
+
+    assertThat(evictedNetworks).isNotEmpty().doesNotContain("carrier");
+  }
+
+  @Test
+  void watchersHoldAQuarterOfTheConnectionsAndLoseThemToVoters() {
+    addIdleVoters(100);
+    for (int index = 0; index < 2 * MAXIMUM_COUNT; index++) {
+      addConnections("watcher " + index, State.WATCHING, 1);
+    }
+    assertThat(evictedNetworks)
+        .hasSize(2 * MAXIMUM_COUNT - MAXIMUM_COUNT / 4)
+        .doesNotContain("watcher 0");
+
+    addIdleVoters(MAXIMUM_COUNT - 100);
+
+    assertThat(evictedNetworks)
+        .hasSize(2 * MAXIMUM_COUNT)
+        .allMatch(network -> network.startsWith("watcher"));
+  }
+
   private void addIdleVoters(int voterCount) {
     for (int index = 0; index < voterCount; index++) {
       addConnections("voter " + index, State.IDLE, 1);
@@ -66,9 +91,7 @@ class ConnectionEvictionTest {
     for (int index = 0; index < connectionCount; index++) {
       ConnectionTable.Connection connection = () -> evictedNetworks.add(network);
       table.addConnection(connection, client);
-      if (state != State.HANDSHAKING) {
-        table.updateConnection(connection, client, /* isBusy= */ state == State.BUSY);
-      }
+      table.updateConnection(connection, client, state);
     }
   }
 }

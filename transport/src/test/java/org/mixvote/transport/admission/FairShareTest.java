@@ -3,7 +3,6 @@ package org.mixvote.transport.admission;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import io.netty.channel.embedded.EmbeddedChannel;
 import java.net.InetAddress;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -16,7 +15,6 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.Semaphore;
-import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -93,26 +91,10 @@ class FairShareTest {
     for (String name : List.of("a", "b", "c")) {
       ConnectionTable.Connection connection = () -> events.add(name);
       connections.addConnection(connection, ClientId.ofName(name));
-      connections.updateConnection(connection, ClientId.ofName(name), false);
+      connections.updateConnection(connection, ClientId.ofName(name), ConnectionTable.State.IDLE);
       timeoutSeconds.add(connections.computeIdleTimeout().toSeconds());
     }
     assertThat(timeoutSeconds).containsExactly(40L, 40L, 10L);
-  }
-
-  @Test
-  void handshakeQueueRefusesTheHeaviestClientAndServesInRoundRobinOrder() {
-    EmbeddedChannel channel = new EmbeddedChannel();
-    HandshakeQueue queue = new HandshakeQueue(channel.eventLoop(), 3);
-    for (String name : List.of("a1", "a2", "a3", "a4", "b1", "a-started")) {
-      queue.addHandshake(
-          ClientId.ofName(name.substring(0, 1)),
-          new MockHandshake(name, events::add),
-          name.endsWith("started"));
-    }
-    while (channel.runScheduledPendingTasks() >= 0) {
-      channel.runPendingTasks();
-    }
-    assertThat(events).containsExactly("refused a4", "refused a1", "a2", "b1", "a3", "a-started");
   }
 
   @Test
@@ -144,18 +126,5 @@ class FairShareTest {
 
   private static ClientId parseClient(String address) {
     return ClientId.ofAddress(InetAddress.ofLiteral(address));
-  }
-
-  private record MockHandshake(String name, Consumer<String> events)
-      implements HandshakeQueue.Handshake {
-    @Override
-    public void processMessages() {
-      events.accept(name);
-    }
-
-    @Override
-    public void refuseHandshake() {
-      events.accept("refused " + name);
-    }
   }
 }

@@ -3,8 +3,10 @@ package org.mixvote.transport.admission;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.netty.buffer.ByteBuf;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelHandler;
 import io.netty.channel.ChannelHandlerContext;
-import io.netty.channel.EventLoop;
+import io.netty.channel.ChannelInitializer;
 import io.netty.channel.EventLoopGroup;
 import io.netty.channel.MultiThreadIoEventLoopGroup;
 import io.netty.channel.SimpleChannelInboundHandler;
@@ -19,10 +21,9 @@ import java.nio.channels.ServerSocketChannel;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
-import java.util.concurrent.ScheduledFuture;
-import java.util.concurrent.ScheduledThreadPoolExecutor;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
 import javax.net.ssl.SSLContext;
 import javax.net.ssl.SSLEngine;
 import javax.net.ssl.SSLSocket;
@@ -37,17 +38,13 @@ import org.mixvote.transport.VertxFactory;
 
 @Timeout(120)
 class HandshakeGateTest {
-  /** Makes the queue so slow that a handshake's last task ends before the next slice starts. */
-  private static final long SLICE_DELAY_MILLIS = 400;
-
   private final Vertx vertx = VertxFactory.createVertx(1);
   private final EventLoopGroup loops =
       new MultiThreadIoEventLoopGroup(1, NioIoHandler.newFactory());
   private final Semaphore receivedBytes = new Semaphore(0);
-  private final CompletableFuture<Void> clientHandshake = new CompletableFuture<>();
+  private final AtomicBoolean hasReadClientHello = new AtomicBoolean();
   private final CompletableFuture<Void> bufferedData = new CompletableFuture<>();
   private final Semaphore suspendedTasks = new Semaphore(0);
-  private volatile boolean hasSentData;
 
   @AfterEach
   void stopEventLoops() {
@@ -55,7 +52,6 @@ class HandshakeGateTest {
     var _ = loops.shutdownGracefully(0, 0, TimeUnit.SECONDS);
   }
 
-  /** The larger size also suspends reading. */
   @ParameterizedTest
   @ValueSource(ints = {100, 10_000})
   void bytesThatArriveWhileAWorkerChecksTheCertificateAreDelivered(int byteCount) throws Exception {
@@ -69,11 +65,11 @@ class HandshakeGateTest {
       acceptConnection(server, tls);
       client.setTcpNoDelay(true);
       client.startHandshake();
-      clientHandshake.complete(null);
+
       suspendedTasks.acquire();
 
-      hasSentData = true;
       client.getOutputStream().write(new byte[byteCount]);
+      bufferedData.complete(null);
 
       assertThat(receivedBytes.tryAcquire(byteCount, 20, TimeUnit.SECONDS)).isTrue();
       client.getOutputStream().write(1);
@@ -89,64 +85,40 @@ class HandshakeGateTest {
             new ConnectionTable(new ConnectionLimits(8, 4, 2, Duration.ZERO)),
             TrustedProxies.NONE,
             /* concealsAddress= */ false);
-    HandshakeQueue queue = createDelayedQueue(loops.next());
-    channel.startAdmission(_ -> queue);
+    HandshakeScheduler scheduler = new HandshakeScheduler(loops.next(), System::nanoTime);
+    channel.startAdmission(Duration.ofMinutes(1), _ -> scheduler);
     SSLEngine engine = tls.createSSLEngine();
     engine.setUseClientMode(false);
     engine.setNeedClientAuth(true);
     SslHandler handler = new SslHandler(engine, (Executor) this::runTlsTask);
     handler.setHandshakeTimeoutMillis(0);
+    ChannelHandler reader =
+        new SimpleChannelInboundHandler<ByteBuf>() {
+          @Override
+          protected void channelRead0(ChannelHandlerContext context, ByteBuf bytes) {
+            receivedBytes.release(bytes.readableBytes());
+          }
+        };
     channel
         .pipeline()
         .addLast(
-            handler,
-            new SimpleChannelInboundHandler<ByteBuf>() {
+            new ChannelInitializer<>() {
               @Override
-              protected void channelRead0(ChannelHandlerContext context, ByteBuf bytes) {
-                receivedBytes.release(bytes.readableBytes());
+              protected void initChannel(Channel admitted) {
+                admitted.pipeline().addLast(handler, reader);
               }
             });
     var _ = loops.register(channel);
   }
 
-  /** Suspends the tasks for the client's last messages until the gate holds application data. */
+  /** Suspends the tasks for the client's last messages until it has sent application data. */
   private void runTlsTask(Runnable task) {
-    if (clientHandshake.isDone()) {
+    if (hasReadClientHello.getAndSet(true)) {
       suspendedTasks.release();
       var _ = bufferedData.thenRunAsync(task);
     } else {
       var _ = CompletableFuture.runAsync(task);
     }
-  }
-
-  /** Passes on the client's last handshake messages only once it has sent them all. */
-  private HandshakeQueue createDelayedQueue(EventLoop loop) {
-    return new HandshakeQueue(
-        new ScheduledThreadPoolExecutor(0) {
-          private boolean hasRunSlice;
-
-          @Override
-          public ScheduledFuture<?> schedule(Runnable slice, long delay, TimeUnit unit) {
-            if (hasSentData) {
-              bufferedData.complete(null);
-            }
-            if (hasRunSlice && !clientHandshake.isDone()) {
-              var _ =
-                  clientHandshake.thenRun(
-                      () -> {
-                        var _ = scheduleSlice(loop, slice);
-                      });
-              return loop.schedule(() -> {}, 0, unit);
-            }
-            hasRunSlice = true;
-            return scheduleSlice(loop, slice);
-          }
-        },
-        4);
-  }
-
-  private static ScheduledFuture<?> scheduleSlice(EventLoop loop, Runnable slice) {
-    return loop.schedule(slice, SLICE_DELAY_MILLIS, TimeUnit.MILLISECONDS);
   }
 
   private SSLContext createTlsContext() throws Exception {

@@ -1,0 +1,94 @@
+package org.mixvote.transport.admission;
+
+import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Future;
+import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.TimeUnit;
+import java.util.function.LongSupplier;
+
+/**
+ * Starts the TLS handshakes of one event loop, to which it is confined. It runs in short slices,
+ * between which the loop does all the work of its open connections. So the loop admits as many new
+ * connections as it can serve, on any machine and with any certificate.
+ */
+final class HandshakeScheduler {
+  /** The share of the loop's time for the first flights of watchers' handshakes is 1 in this. */
+  static final int WATCHER_TIME_DIVISOR = 20;
+
+  /** A flood of requests leaves handshakes this fraction of the time between two slices. */
+  private static final int BUSY_TIME_DIVISOR = 8;
+
+  private static final long MINIMUM_SLICE_NANOS = Duration.ofMillis(1).toNanos();
+  private static final long MAXIMUM_SLICE_NANOS = Duration.ofMillis(100).toNanos();
+
+  /** Watchers may spend the unused share of this much time at once. */
+  private static final long WATCHER_BURST_NANOS = Duration.ofMillis(200).toNanos();
+
+  private final HandshakeQueue<Runnable> queue = new HandshakeQueue<>();
+  private final ScheduledExecutorService eventLoop;
+  private final LongSupplier nanoClock;
+  private Future<?> watcherTimer = CompletableFuture.completedFuture(null);
+  private boolean isScheduled;
+  private long nextWatcherNanos;
+
+  HandshakeScheduler(ScheduledExecutorService eventLoop, LongSupplier nanoClock) {
+    this.eventLoop = eventLoop;
+    this.nanoClock = nanoClock;
+    nextWatcherNanos = nanoClock.getAsLong();
+  }
+
+  /** See {@link HandshakeQueue#addItem}. */
+  void addHandshake(Runnable handshake, ClientId client, Priority priority, boolean isResumption) {
+    queue.addItem(handshake, client, priority, isResumption);
+    scheduleSlice();
+  }
+
+  void removeHandshake(Runnable handshake) {
+    queue.removeItem(handshake);
+  }
+
+  /** Unlike a submitted task, a scheduled one lets the loop poll its sockets between slices. */
+  private void scheduleSlice() {
+    if (isScheduled || queue.isEmpty()) {
+      return;
+    }
+    long nowNanos = nanoClock.getAsLong();
+    if (canStartHandshake(nowNanos)) {
+      isScheduled = true;
+      var _ = eventLoop.schedule(() -> runSlice(nowNanos), 0, TimeUnit.NANOSECONDS);
+    } else if (watcherTimer.isDone()) {
+      watcherTimer =
+          eventLoop.schedule(
+              () -> eventLoop.execute(this::scheduleSlice),
+              nextWatcherNanos - nowNanos,
+              TimeUnit.NANOSECONDS);
+    }
+  }
+
+  private void runSlice(long scheduleNanos) {
+    isScheduled = false;
+    long nowNanos = nanoClock.getAsLong();
+    long endNanos =
+        nowNanos
+            + Math.clamp(
+                (nowNanos - scheduleNanos) / BUSY_TIME_DIVISOR,
+                MINIMUM_SLICE_NANOS,
+                MAXIMUM_SLICE_NANOS);
+    while (nowNanos - endNanos < 0 && canStartHandshake(nowNanos)) {
+      boolean isWatcher = queue.hasOnlyWatchers();
+      queue.pollItem().ifPresent(Runnable::run);
+      long durationNanos = nanoClock.getAsLong() - nowNanos;
+      if (isWatcher) {
+        long creditNanos = Math.min(nowNanos - nextWatcherNanos, WATCHER_BURST_NANOS);
+        nextWatcherNanos = nowNanos - creditNanos + WATCHER_TIME_DIVISOR * durationNanos;
+      }
+      nowNanos += durationNanos;
+    }
+    scheduleSlice();
+  }
+
+  private boolean canStartHandshake(long nowNanos) {
+    return !queue.isEmpty() && (!queue.hasOnlyWatchers() || nowNanos - nextWatcherNanos >= 0);
+  }
+}
