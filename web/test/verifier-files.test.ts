@@ -1,17 +1,14 @@
 /** The second verifier on damaged copies of an archive, and as a command. */
 import assert from "node:assert/strict";
 import { spawnSync } from "node:child_process";
-import { once } from "node:events";
 import { appendFile, cp, readFile, rm, writeFile } from "node:fs/promises";
-import { createServer, type RequestListener } from "node:http";
-import type { AddressInfo } from "node:net";
 import { join } from "node:path";
 import { test, type TestContext } from "node:test";
 import { concatBytes, encodeUint } from "../src/protocol/encoding";
 import { hashLeaf } from "../src/protocol/merkle";
 import { openSource } from "../src/verifier/board/source";
 import { formatTilePath } from "../src/verifier/board/tiled-log";
-import { createDirectory, runCommand, runScript } from "./verifier/command";
+import { createDirectory, runCommand, runScript, startServer } from "./verifier/command";
 import {
   listSampleNames,
   loadSample,
@@ -32,13 +29,6 @@ async function copySample(context: TestContext, name: string): Promise<Sample> {
   const directory = await createDirectory(context);
   await cp(sample.directory, directory, { recursive: true });
   return { ...sample, directory };
-}
-
-async function startServer(context: TestContext, listener: RequestListener): Promise<string> {
-  const server = createServer(listener).listen(0, "127.0.0.1");
-  context.after(() => server.close().closeAllConnections());
-  await once(server, "listening");
-  return `http://127.0.0.1:${(server.address() as AddressInfo).port}`;
 }
 
 for (const [alterationIndex, [description, alterBytes]] of Object.entries(ALTERATIONS).entries()) {
@@ -165,18 +155,6 @@ test("the command verifies a mirror that is briefly unavailable", async (context
     [1, (await runCommand("--version")).stdout, [`${url}/mirror`], sample.verdict.election_id],
   );
   assert.match(time, /^\d{4}-.*Z$/);
-});
-
-test("the second verifier refuses missing, oversized and redirected responses", async (context) => {
-  const url = await startServer(context, (request, response) =>
-    response
-      .writeHead(Number(request.url!.split("/")[1]), { location: "/404/" })
-      .end(Buffer.alloc(5 * 2 ** 20)),
-  );
-  const expectedChecks = { 200: "file.size", 302: "file.unavailable", 404: "file.missing" };
-  for (const [status, check] of Object.entries(expectedChecks)) {
-    await assert.rejects(openSource(`${url}/${status}`).readFile("checkpoint", 100), { check });
-  }
 });
 
 test("the command exits 1 for an unfinished board or another id, and 2 for wrong usage", async () => {

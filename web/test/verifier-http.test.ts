@@ -1,0 +1,85 @@
+/** The second verifier against mirrors behind redirects, object stores and proxies. */
+import assert from "node:assert/strict";
+import { readFile } from "node:fs/promises";
+import { test, type TestContext } from "node:test";
+import { gzipSync } from "node:zlib";
+import vectors from "../../docs/specification/vectors-3.json";
+import { openSource } from "../src/verifier/board/source";
+import { runCommand, startServer } from "./verifier/command";
+
+const FILES: Record<string, string | undefined> = vectors.files;
+
+function readVectorFile(path: string): Buffer {
+  return Buffer.from(FILES[path] ?? "", "hex");
+}
+
+function setEnvironment(context: TestContext, variables: Record<string, string>): void {
+  const original = process.env;
+  context.after(() => (process.env = original));
+  const otherVariables = Object.entries(original).filter(([name]) => !/_proxy$/i.test(name));
+  process.env = { ...Object.fromEntries(otherVariables), ...variables };
+}
+
+function verifyMirror(url: string) {
+  return runCommand(url, `--election-id=${vectors.election_id}`, "--threads=1");
+}
+
+test("refuses missing, forbidden and oversized responses, also after decompression", async (context) => {
+  const url = await startServer(context, (request, response) =>
+    response
+      .writeHead(Number(request.url!.split("/")[1]), { "content-encoding": "gzip" })
+      .end(gzipSync(Buffer.alloc(5 * 2 ** 20))),
+  );
+  const expectedChecks = { 200: "file.size", 403: "file.unavailable", 404: "file.missing" };
+  for (const [status, check] of Object.entries(expectedChecks)) {
+    await assert.rejects(openSource(`${url}/${status}`).readFile("checkpoint", 2 ** 20), { check });
+  }
+});
+
+test("verifies a mirror that redirects to a compressing store behind a cache", async (context) => {
+  const revalidatedPaths = new Set<string>();
+  const userAgents = new Set<string | undefined>();
+  const storeUrl = await startServer(context, ({ url, headers }, response) => {
+    if (headers["cache-control"] === "no-cache") revalidatedPaths.add(url!);
+    userAgents.add(headers["user-agent"]);
+    response
+      .writeHead(200, { "content-encoding": "gzip" })
+      .end(gzipSync(readVectorFile(url!.slice(1))));
+  });
+  const url = await startServer(context, (request, response) =>
+    response.writeHead(302, { location: storeUrl + request.url }).end(),
+  );
+  const { status, stderr } = await verifyMirror(url);
+  assert.equal(status, 0, stderr);
+  assert.deepEqual([...revalidatedPaths], ["/checkpoint"]);
+  const { version } = JSON.parse(await readFile("package.json", "utf8"));
+  assert.deepEqual([...userAgents], [`mixvote-verify/${version}`]);
+});
+
+test("reads a mirror through http_proxy, and loopback without it", async (context) => {
+  const origins = new Set<string>();
+  const proxyUrl = await startServer(context, (request, response) => {
+    const { origin, pathname } = new URL(request.url!, "http://direct");
+    origins.add(origin);
+    response.end(readVectorFile(pathname.slice(1)));
+  });
+  setEnvironment(context, { http_proxy: proxyUrl });
+  for (const url of ["http://mirror.invalid:8080", proxyUrl]) {
+    const { status, stderr } = await verifyMirror(url);
+    assert.equal(status, 0, stderr);
+  }
+  assert.deepEqual([...origins], ["http://mirror.invalid:8080", "http://direct"]);
+});
+
+test("a download that fails during a proof blames no trustee", async (context) => {
+  const rollId = JSON.parse(readVectorFile("manifest.json").toString()).roll.hash;
+  const url = await startServer(context, (request, response) => {
+    const path = request.url!.slice(1);
+    const isBlocked = /^blob\/.*\/0$/.test(path) && !path.includes(rollId);
+    response.end(isBlocked ? "<" : readVectorFile(path));
+  });
+  const { status, stdout } = await verifyMirror(url);
+  assert.equal(status, 1);
+  assert.match(stdout, /^FAILED proofs: blob\.chunk: /m);
+  assert.doesNotMatch(stdout, /Misconduct/);
+});
