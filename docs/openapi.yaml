@@ -95,6 +95,8 @@ paths:
         - {name: roll_index, in: path, required: true, schema: {$ref: "#/components/schemas/Count"}}
         - $ref: "#/components/parameters/LogSize"
         - $ref: "#/components/parameters/Nonce"
+        - {name: collect, in: query, description: Adds the equal statements of up to f other replicas, schema: {type: boolean, default: false}}
+        - {name: with_time, in: query, description: The statement includes the time of the current ballot, schema: {type: boolean, default: false}}
       responses:
         "200": {$ref: "#/components/responses/Statement"}
         "400": {$ref: "#/components/responses/Malformed"}
@@ -229,6 +231,14 @@ paths:
       responses:
         "200": {$ref: "#/components/responses/Status"}
         default: {$ref: "#/components/responses/Failure"}
+  /v1/signed-status:
+    get:
+      operationId: getSignedStatus
+      tags: [display]
+      summary: Return the status that f + 1 replicas have signed, which any cache may serve
+      responses:
+        "200": {$ref: "#/components/responses/SignedStatus"}
+        default: {$ref: "#/components/responses/Failure"}
   /:
     get:
       operationId: getVotingPage
@@ -284,6 +294,19 @@ components:
     Status:
       description: The status document; http-api.md explains each key
       content: {application/json: {schema: {$ref: "#/components/schemas/Status"}}}
+    SignedStatus:
+      description: specification/status.md explains the two texts
+      content:
+        application/json:
+          schema:
+            type: object
+            required: [format_version, report, report_signature]
+            properties:
+              format_version: {type: integer, const: 1}
+              status: {type: string}
+              signatures: {type: array, items: {$ref: "#/components/schemas/ReplicaSignature"}}
+              report: {type: string}
+              report_signature: {$ref: "#/components/schemas/ReplicaSignature"}
     PageConfiguration:
       description: The defaults of the voting page
       content:
@@ -314,6 +337,7 @@ components:
             required: [statement]
             properties:
               statement: {$ref: "#/components/schemas/Base64"}
+              peer_statements: {type: array, items: {$ref: "#/components/schemas/Base64"}}
     Malformed:
       description: A wrong length, type, version or parameter, or an invalid point or scalar
       content:
@@ -433,6 +457,12 @@ components:
     TimeMs: {type: integer, minimum: 0, description: Epoch milliseconds of the board's clock}
     Hash: {type: string, pattern: "^[0-9a-f]{64}$"}
     Base64: {type: string, pattern: "^[A-Za-z0-9+/]*={0,2}$"}
+    ReplicaSignature:
+      type: object
+      required: [replica_index, signature]
+      properties:
+        replica_index: {$ref: "#/components/schemas/Count"}
+        signature: {type: string, pattern: "^[0-9a-f]{128}$"}
     Manifest:
       type: object
       required: [format_version, nonce, rehearsal, title, questions, opening_time, closing_time, revoting_allowed, revote_interval_ms, minimum_ballot_count, timeouts, replicas, mixers, registrars, replica_committee, mixer_committee, roll]

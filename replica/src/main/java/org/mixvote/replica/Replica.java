@@ -37,6 +37,9 @@ import org.mixvote.replica.duty.HeartbeatRoute;
 import org.mixvote.replica.duty.LocalBoard;
 import org.mixvote.replica.duty.MixerExtensions;
 import org.mixvote.replica.duty.ReplicaDuties;
+import org.mixvote.replica.peer.PeerReplicas;
+import org.mixvote.replica.status.RecentSnapshots;
+import org.mixvote.replica.status.SignedStatusService;
 import org.mixvote.replica.status.StatusReporter;
 import org.mixvote.replica.status.TurnoutHistory;
 import org.mixvote.tlog.BoardPaths;
@@ -155,6 +158,7 @@ public final class Replica implements AutoCloseable {
     ElectionState state = new ElectionState(manifest, roll);
     CertifiedViews views = new CertifiedViews();
     TurnoutHistory turnoutHistory = new TurnoutHistory();
+    RecentSnapshots recentSnapshots = new RecentSnapshots();
     FinalLog finalLog = new FinalLog();
     ForkAlarm forkAlarm =
         new ForkAlarm(
@@ -167,6 +171,7 @@ public final class Replica implements AutoCloseable {
                 state,
                 snapshotListener
                     .andThen(turnoutHistory::recordSnapshot)
+                    .andThen(recentSnapshots::recordSnapshot)
                     .andThen(finalLog::recordSnapshot),
                 forkAlarm::isRaised,
                 new DuePostponements(configuration.dataDirectory(), state)),
@@ -209,7 +214,22 @@ public final class Replica implements AutoCloseable {
     StatusReporter reporter =
         new StatusReporter(
             configuration.getReplicaIndex(), turnoutHistory, monitor, extensions::canExtendWait);
-    ReplicaApi api = createApi(board, state, finalLog, forkAlarm, reporter);
+    PeerReplicas peers = new PeerReplicas(vertx, manifest, configuration.addresses(), key);
+    resources.addResource(peers);
+    ReplicaApi api = createApi(board, state, finalLog, forkAlarm, reporter, peers);
+    SignedStatusService signedStatus =
+        new SignedStatusService(
+            vertx,
+            board,
+            manifest,
+            key,
+            recentSnapshots,
+            () ->
+                reporter.buildReport(
+                    finalLog.selectReportedSnapshot(board, state.getSnapshot()), board.getStatus()),
+            peers);
+    resources.addResource(signedStatus);
+    signedStatus.addRoutes(api.getPublicRouter(), api.getNodeRouter());
     monitor.addReportRoute(api.getNodeRouter());
     addRoutes(api, data, state);
     PendingPostponements postponements = PendingPostponements.start(directory, board, state);
@@ -308,9 +328,11 @@ public final class Replica implements AutoCloseable {
       ElectionState state,
       FinalLog finalLog,
       ForkAlarm forkAlarm,
-      StatusReporter reporter) {
+      StatusReporter reporter,
+      PeerReplicas peers) {
     ReplicaApi api =
-        new ReplicaApi(board, state, finalLog, forkAlarm::isRaised, configuration.key(), reporter);
+        new ReplicaApi(
+            board, state, finalLog, forkAlarm::isRaised, configuration.key(), reporter, peers);
     resources.addResource(api);
     api.addCounter(
         "voting", () -> board.getStatus().participation() == Participation.VOTING ? 1 : 0);

@@ -84,6 +84,9 @@ class OpenApiTest {
     castBallots();
     lookUpBallots();
     readStaticFiles();
+    get("getSignedStatus", 200);
+    assertThat(sendRequest("getCredential", 200, "?collect=true&with_time=true", EMPTY, 0))
+        .contains("peer_statements");
     String status = get("getStatus", 200);
     submitEntries();
     client.waitForOutcome(TIMEOUT).join();

@@ -2,6 +2,7 @@ package org.mixvote.client.query;
 
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.function.Predicate;
@@ -90,12 +91,22 @@ final class AnswerCollector implements ReplyCollector<Answer> {
   public Optional<Answer> acceptResponse(Response response) {
     AnswerBody body = AnswerBody.fromResponse(response);
     String statement = body.statement();
-    return statement != null ? acceptStatement(statement) : Optional.of(acceptReceipt(body));
+    if (statement == null) {
+      return Optional.of(acceptReceipt(body));
+    }
+    Optional<Answer> answer = acceptStatement(statement, /* isDirect= */ true);
+    List<String> peerStatements = Objects.requireNonNullElse(body.peerStatements(), List.of());
+    for (String peerStatement :
+        peerStatements.stream().limit(verifier.getIdentity().getFaultCount()).toList()) {
+      answer = answer.or(() -> acceptStatement(peerStatement, /* isDirect= */ false));
+    }
+    return answer;
   }
 
   @Override
   public Optional<Answer> acceptError(HttpStatusException error) {
-    return acceptStatement(error.getDetail(SignedStatement.JSON_KEY).orElseThrow(() -> error));
+    return acceptStatement(
+        error.getDetail(SignedStatement.JSON_KEY).orElseThrow(() -> error), /* isDirect= */ true);
   }
 
   private Answer acceptReceipt(AnswerBody body) {
@@ -109,7 +120,7 @@ final class AnswerCollector implements ReplyCollector<Answer> {
     return new Answer.Included(receipt);
   }
 
-  private Optional<Answer> acceptStatement(String base64) {
+  private Optional<Answer> acceptStatement(String base64, boolean isDirect) {
     SignedStatement signed = SignedStatement.fromBase64(base64);
     StatementContext context = signed.context();
     if (!context.nonce().equals(expectation.nonce())
@@ -121,10 +132,15 @@ final class AnswerCollector implements ReplyCollector<Answer> {
     Claim claim =
         new Claim(
             signed, expectation.baseCheckpoint().map(context::extendsCheckpoint).orElse(true));
+    int requiredCount = verifier.getIdentity().getWeakQuorumSize();
+    if (!claim.extendsBase() && !isDirect) {
+      // A suspected fork is checked directly, so that no collector selects its evidence.
+      missingReplyCount = requiredCount;
+      return Optional.empty();
+    }
     claimsByReplica.put(signed.signature().replicaIndex(), claim);
     List<SignedStatement> agreeing =
         claimsByReplica.values().stream().filter(claim::agreesWith).map(Claim::signed).toList();
-    int requiredCount = verifier.getIdentity().getWeakQuorumSize();
     if (agreeing.size() >= requiredCount) {
       return Optional.of(
           new Answer.Agreed(

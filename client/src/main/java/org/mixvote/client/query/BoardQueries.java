@@ -132,11 +132,11 @@ public final class BoardQueries {
                 signed.statement() instanceof CredentialStatement range
                     && range.firstRollIndex() == firstRollIndex
                     && range.credentials().size() == count);
-    return fetchAnswer(
-            "/v1/credentials/" + firstRollIndex + (count == 1 ? "" : "/" + count),
-            expectation,
-            verifier.getIdentity().getWeakQuorumSize(),
-            timeout)
+    // A replica collects its peers' statements on one credential, but not on a range.
+    String path =
+        "/v1/credentials/" + firstRollIndex + (count == 1 ? "?collect=true" : "/" + count);
+    int requestCount = count == 1 ? 1 : verifier.getIdentity().getWeakQuorumSize();
+    return fetchAnswer(path, expectation, requestCount, timeout)
         .thenApply(Answer.Agreed.class::cast);
   }
 
@@ -163,7 +163,7 @@ public final class BoardQueries {
         expectation -> {
           String path =
               resourcePath
-                  + "?log_size="
+                  + (resourcePath.contains("?") ? "&log_size=" : "?log_size=")
                   + expectation.getLogSize()
                   + "&nonce="
                   + expectation.nonce().toHex();

@@ -19,19 +19,35 @@ import org.mixvote.transport.http.Response;
  *
  * @param receipt a receipt in the format of c2sp.org/tlog-proof
  * @param consistencyProof proves that the receipt's checkpoint extends the client's log
+ * @param peerStatements other replicas' statements, if the request asked to collect them
  */
 public record AnswerBody(
-    @Nullable String receipt, @Nullable String consistencyProof, @Nullable String statement) {
+    @Nullable String receipt,
+    @Nullable String consistencyProof,
+    @Nullable String statement,
+    @Nullable List<String> peerStatements) {
   public static AnswerBody ofReceipt(
       LogIdentity identity, Receipt receipt, List<Hash> consistencyProof) {
     ByteWriter writer = new ByteWriter();
     MerkleProofs.encodeProof(writer, consistencyProof);
     return new AnswerBody(
-        new String(receipt.toText(identity), UTF_8), Base64Text.encode(writer.toBytes()), null);
+        new String(receipt.toText(identity), UTF_8),
+        Base64Text.encode(writer.toBytes()),
+        null,
+        null);
   }
 
   public static AnswerBody ofStatement(SignedStatement statement) {
-    return new AnswerBody(null, null, statement.toBase64());
+    return new AnswerBody(null, null, statement.toBase64(), null);
+  }
+
+  public static AnswerBody ofStatements(
+      SignedStatement statement, List<SignedStatement> peerStatements) {
+    return new AnswerBody(
+        null,
+        null,
+        statement.toBase64(),
+        peerStatements.stream().map(SignedStatement::toBase64).toList());
   }
 
   public static AnswerBody fromResponse(Response response) {

@@ -2,9 +2,12 @@ package org.mixvote.client.statement;
 
 import java.util.List;
 import java.util.Optional;
+import java.util.function.Function;
 import org.mixvote.common.ByteReader;
 import org.mixvote.common.ByteWriter;
+import org.mixvote.common.MalformedDataException;
 import org.mixvote.election.state.CredentialRange;
+import org.mixvote.election.state.ballots.LoggedBallot;
 
 /** States the stage of the polls, and the key and current ballot of consecutive credentials. */
 public record CredentialStatement(
@@ -14,25 +17,48 @@ public record CredentialStatement(
 
   static final int TYPE = 2;
 
+  /** The type of a statement with a ballot's time or a revocation. */
+  static final int EXTENDED_TYPE = 4;
+
   public CredentialStatement {
     credentials = List.copyOf(credentials);
   }
 
   /** Describes {@code range}, which was read from {@code firstRollIndex} on. */
   public static CredentialStatement from(int firstRollIndex, CredentialRange range) {
+    return from(firstRollIndex, range, _ -> Optional.empty());
+  }
+
+  /** Also states the times of current ballots that {@code timeSource} returns. */
+  public static CredentialStatement from(
+      int firstRollIndex,
+      CredentialRange range,
+      Function<LoggedBallot, Optional<Long>> timeSource) {
     return new CredentialStatement(
         PollState.from(range.snapshot()),
         firstRollIndex,
         range.credentials().stream()
-            .map(state -> new CredentialRecord(state.getKeyBytes(), state.getCurrentBallot()))
+            .map(
+                state ->
+                    new CredentialRecord(
+                        state.getKeyBytes(),
+                        state.getCurrentBallot(),
+                        state.getCurrentBallot().flatMap(timeSource),
+                        Optional.empty()))
             .toList());
   }
 
-  static CredentialStatement decodeContent(ByteReader reader) {
-    return new CredentialStatement(
-        PollState.decode(reader),
-        reader.readUint32(),
-        reader.readList(MAXIMUM_CREDENTIAL_COUNT, CredentialRecord::decode));
+  static CredentialStatement decodeContent(ByteReader reader, boolean isExtended) {
+    CredentialStatement statement =
+        new CredentialStatement(
+            PollState.decode(reader),
+            reader.readUint32(),
+            reader.readList(
+                MAXIMUM_CREDENTIAL_COUNT, input -> CredentialRecord.decode(input, isExtended)));
+    if (statement.isExtended() != isExtended) {
+      throw new MalformedDataException("a statement of type 4 has no ballot time or revocation");
+    }
+    return statement;
   }
 
   public Optional<CredentialRecord> findCredential(int rollIndex) {
@@ -49,9 +75,14 @@ public record CredentialStatement(
 
   @Override
   public void encode(ByteWriter writer) {
-    pollState.encode(writer.writeUint8(TYPE));
+    boolean isExtended = isExtended();
+    pollState.encode(writer.writeUint8(isExtended ? EXTENDED_TYPE : TYPE));
     writer
         .writeUint32(firstRollIndex)
-        .writeList(credentials, (output, credential) -> credential.encode(output));
+        .writeList(credentials, (output, credential) -> credential.encode(output, isExtended));
+  }
+
+  private boolean isExtended() {
+    return credentials.stream().anyMatch(CredentialRecord::isExtended);
   }
 }

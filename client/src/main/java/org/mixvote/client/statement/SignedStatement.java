@@ -27,11 +27,15 @@ public record SignedStatement(
   }
 
   public String toBase64() {
-    ByteWriter writer = new ByteWriter().writeUint8(FORMAT_VERSION);
-    context.encode(writer);
+    ByteWriter writer = new ByteWriter();
+    encode(writer);
+    return Base64Text.encode(writer.toBytes());
+  }
+
+  public void encode(ByteWriter writer) {
+    context.encode(writer.writeUint8(FORMAT_VERSION));
     statement.encode(writer);
     signature.encode(writer);
-    return Base64Text.encode(writer.toBytes());
   }
 
   /** Verifies the replica's signature and the checkpoint, which names the election. */
@@ -47,7 +51,7 @@ public record SignedStatement(
             signature.signature());
   }
 
-  private static SignedStatement decode(ByteReader reader) {
+  public static SignedStatement decode(ByteReader reader) {
     Json.requireFormatVersion(reader.readUint8(), FORMAT_VERSION);
     return new SignedStatement(
         StatementContext.decode(reader), Statement.decode(reader), ReplicaSignature.decode(reader));

@@ -21,7 +21,10 @@ public sealed interface Statement permits AbsenceStatement, CredentialStatement,
     int type = reader.readUint8();
     return switch (type) {
       case AbsenceStatement.TYPE -> AbsenceStatement.decodeContent(reader);
-      case CredentialStatement.TYPE -> CredentialStatement.decodeContent(reader);
+      case CredentialStatement.TYPE ->
+          CredentialStatement.decodeContent(reader, /* isExtended= */ false);
+      case CredentialStatement.EXTENDED_TYPE ->
+          CredentialStatement.decodeContent(reader, /* isExtended= */ true);
       case LogSizeStatement.TYPE -> new LogSizeStatement();
       default -> throw new MalformedDataException("unknown statement type " + type);
     };

@@ -21,6 +21,9 @@ import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Function;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.mixvote.client.statement.AbsenceStatement;
@@ -42,6 +45,7 @@ import org.mixvote.tlog.ReplicaSignature;
 import org.mixvote.tlog.checkpoint.ForkException;
 import org.mixvote.tlog.merkle.MerkleHash;
 import org.mixvote.transport.http.HttpStatusException;
+import org.mixvote.transport.http.Request;
 import org.mixvote.transport.http.Response;
 
 class VoterClientTest {
@@ -206,6 +210,71 @@ class VoterClientTest {
               : honestResponse.get();
         });
     assertNewClientSeesBallot();
+  }
+
+  @Test
+  void lookupAcceptsWhatOneReplicaHasCollected() {
+    saveBallot(client, replicas.createBallot(0));
+    replicas.setBehavior(
+        (index, request, _) ->
+            index == 0 && request.getQueryParameter("collect").isPresent()
+                ? collectStatements(
+                    IntStream.of(0, 1, 2).mapToObj(signer -> stateCredential(log, signer, request)))
+                : new HttpStatusException(503, "overloaded", "busy").toResponse());
+    assertNewClientSeesBallot();
+  }
+
+  @Test
+  void lyingCollectorsNeverHideABallot() {
+    Queue<SignedStatement> replayed = new ConcurrentLinkedQueue<>();
+    replicas.setBehavior(
+        (_, request, honestResponse) -> {
+          replayed.add(stateCredential(log, 2, request));
+          return honestResponse.get();
+        });
+    client.fetchCredential(0, TIMEOUT).join();
+    replicas.setBehavior(MockReplicas.HONEST);
+    MockLog oldLog = log.createFork();
+    saveBallot(client, replicas.createBallot(0));
+
+    // Replicas 0 and 1 sign the old state. Each case supplies the third statement differently.
+    List<Function<Request, SignedStatement>> forgeries =
+        List.of(
+            _ -> replayed.element(),
+            request -> stateCredential(oldLog, 1, request),
+            request -> {
+              SignedStatement signed = stateCredential(oldLog, 1, request);
+              return new SignedStatement(
+                  signed.context(),
+                  signed.statement(),
+                  new ReplicaSignature(2, signed.signature().signature()));
+            });
+    for (Function<Request, SignedStatement> forgery : forgeries) {
+      AtomicInteger requestCount = new AtomicInteger();
+      replicas.setBehavior(
+          (_, request, honestResponse) ->
+              requestCount.getAndIncrement() < 2
+                  ? collectStatements(
+                      Stream.of(
+                          stateCredential(oldLog, 0, request),
+                          stateCredential(oldLog, 1, request),
+                          forgery.apply(request)))
+                  : honestResponse.get());
+      assertNewClientSeesBallot();
+    }
+  }
+
+  private static SignedStatement stateCredential(
+      MockLog source, int replicaIndex, Request request) {
+    return SignedStatement.fromBase64(
+        Objects.requireNonNull(
+            AnswerBody.fromResponse(source.readCredentials(replicaIndex, request, 1)).statement()));
+  }
+
+  private static Response collectStatements(Stream<SignedStatement> source) {
+    List<SignedStatement> statements = source.toList();
+    return AnswerBody.ofStatements(statements.getFirst(), statements.subList(1, statements.size()))
+        .toResponse();
   }
 
   @Test

@@ -65,21 +65,32 @@ final class AnswerBuilder {
             executor);
   }
 
+  static Hash getNonce(Request request) {
+    return request
+        .getQueryParameter("nonce")
+        .map(Hash::fromHex)
+        .orElse(StatementContext.DEFAULT_NONCE);
+  }
+
   /** Signs that {@code statement} is true of the first {@code appliedLogSize} entries. */
   CompletableFuture<SignedStatement> signStatement(
       Request request, Statement statement, long appliedLogSize, Executor executor) {
-    long clientLogSize = FreshnessGate.getClientLogSize(request);
+    return signStatement(
+        getNonce(request),
+        FreshnessGate.getClientLogSize(request),
+        statement,
+        appliedLogSize,
+        executor);
+  }
+
+  CompletableFuture<SignedStatement> signStatement(
+      Hash nonce, long clientLogSize, Statement statement, long appliedLogSize, Executor executor) {
     // A smaller size in a LogSizeStatement could retract a checkpoint that this replica has signed.
     long statedLogSize =
         statement instanceof LogSizeStatement
             ? appliedLogSize
             : finalLog.getStatementLogSize(board, appliedLogSize);
     long logSize = Math.max(clientLogSize, statedLogSize);
-    Hash nonce =
-        request
-            .getQueryParameter("nonce")
-            .map(Hash::fromHex)
-            .orElse(StatementContext.DEFAULT_NONCE);
     Function<CertifiedCheckpoint, SignedStatement> signer =
         checkpoint ->
             SignedStatement.sign(

@@ -17,6 +17,7 @@ import org.mixvote.election.state.cascade.Lease;
 import org.mixvote.replica.admission.BallotAdmission;
 import org.mixvote.replica.admission.BallotVerificationQueue;
 import org.mixvote.replica.admission.EntryAdmission;
+import org.mixvote.replica.peer.PeerReplicas;
 import org.mixvote.replica.status.StatusReporter;
 import org.mixvote.transport.admission.Activity;
 import org.mixvote.transport.admission.ClientId;
@@ -43,6 +44,7 @@ public final class ReplicaApi implements AutoCloseable {
   private final EntryAdmission entryAdmission;
   private final BallotAdmission ballotAdmission;
   private final TransferThrottle downloadThrottle;
+  private final StatementCollector collector;
 
   public ReplicaApi(
       Board board,
@@ -50,7 +52,8 @@ public final class ReplicaApi implements AutoCloseable {
       FinalLog finalLog,
       BooleanSupplier hasForked,
       KeyFile key,
-      StatusReporter statusReporter) {
+      StatusReporter statusReporter,
+      PeerReplicas peers) {
     Manifest manifest = state.getSnapshot().manifest();
     entryAdmission = new EntryAdmission(board, state, executors.receipts());
     ballotAdmission =
@@ -64,7 +67,9 @@ public final class ReplicaApi implements AutoCloseable {
 
     FreshnessGate gate = new FreshnessGate(board, state, finalLog, hasForked);
     AnswerBuilder answers = new AnswerBuilder(board, finalLog, manifest, key);
-    new VoterRoutes(board, state, finalLog, ballotAdmission, answers, executors)
+    collector = new StatementCollector(board, state, answers, peers);
+    collector.addNodeRoute(nodeRouter, gate);
+    new VoterRoutes(board, state, finalLog, ballotAdmission, answers, collector, executors)
         .addRoutes(publicRouter, gate);
     EntryRoutes entryRoutes = new EntryRoutes(entryAdmission, answers, executors);
     entryRoutes.addPublicRoute(publicRouter, gate);
@@ -135,6 +140,7 @@ public final class ReplicaApi implements AutoCloseable {
 
   @Override
   public void close() {
+    collector.close();
     executors.close();
   }
 

@@ -44,6 +44,7 @@ final class VoterRoutes {
   private final FinalLog finalLog;
   private final BallotAdmission admission;
   private final AnswerBuilder answers;
+  private final StatementCollector collector;
   private final ApiExecutors executors;
 
   VoterRoutes(
@@ -52,12 +53,14 @@ final class VoterRoutes {
       FinalLog finalLog,
       BallotAdmission admission,
       AnswerBuilder answers,
+      StatementCollector collector,
       ApiExecutors executors) {
     this.board = board;
     this.state = state;
     this.finalLog = finalLog;
     this.admission = admission;
     this.answers = answers;
+    this.collector = collector;
     this.executors = executors;
   }
 
@@ -216,6 +219,8 @@ final class VoterRoutes {
           404,
           "not_on_roll",
           "roll index " + firstRollIndex + " is outside the roll of size " + rollSize);
+    } else if (count == 1) {
+      return collector.answerLookup(request, (int) firstRollIndex, executor);
     }
     CredentialRange range = state.readCredentials((int) firstRollIndex, (int) count);
     return answers

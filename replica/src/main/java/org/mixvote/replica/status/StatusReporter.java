@@ -6,12 +6,17 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 import org.mixvote.board.state.BoardStatus;
 import org.mixvote.client.status.ElectionStatus;
 import org.mixvote.client.status.ElectionStatus.CascadeStep;
 import org.mixvote.client.status.ElectionStatus.Node;
 import org.mixvote.client.status.ElectionStatus.ReplicaStatus;
 import org.mixvote.client.status.ElectionStatus.TrusteeStatus;
+import org.mixvote.client.status.Health;
+import org.mixvote.client.status.LogStatus;
+import org.mixvote.client.status.ReplicaReport;
+import org.mixvote.common.Hash;
 import org.mixvote.election.entry.ShuffleMessage;
 import org.mixvote.election.manifest.Manifest;
 import org.mixvote.election.participant.TrusteeId;
@@ -29,6 +34,8 @@ import org.mixvote.trustee.node.NodeMonitor;
 
 /** Builds the status document from a snapshot of the election and the board's status. */
 public final class StatusReporter {
+  private static final int REPORT_INTERVAL_COUNT = 32;
+
   private final int replicaIndex;
   private final TurnoutHistory turnoutHistory;
   private final NodeMonitor monitor;
@@ -49,37 +56,108 @@ public final class StatusReporter {
       ElectionSnapshot snapshot, BoardStatus board, Map<String, Long> counters) {
     Manifest manifest = snapshot.manifest();
     Schedule schedule = snapshot.schedule();
-    Waiting waiting = Waiting.describeWait(snapshot, canExtendWait);
     return new ElectionStatus(
         ElectionStatus.FORMAT_VERSION,
         manifest.getElectionId().toHex(),
         formatName(snapshot.getPhase()),
         snapshot.clock().timeMs(),
-        schedule.openedTimeMs().orElse(schedule.openingTimeMs()),
-        schedule.closedTimeMs().orElse(schedule.closingTimeMs()),
+        getOpenTimeMs(schedule),
+        getCloseTimeMs(schedule),
         schedule.openingTimeMs(),
         schedule.rescheduleCount(),
-        schedule.embargoTimeMs() == 0 ? null : schedule.embargoTimeMs(),
+        findEmbargoTimeMs(schedule),
         describeReplica(board, counters),
         new ElectionStatus.Turnout(
             manifest.getRollSize(),
             snapshot.turnout().voterCount(),
             snapshot.turnout().ballotCount(),
             turnoutHistory.getSamples()),
-        manifest.getTrustees().stream().map(trustee -> describeTrustee(snapshot, trustee)).toList(),
-        snapshot.cascade().map(StatusReporter::describeCascade).orElse(List.of()),
-        new ElectionStatus.Waiting(
-            waiting.trustees().stream().map(Node::of).toList(),
-            waiting.sinceTimeMs(),
-            waiting.nextStep()),
-        new HealthReporter(
-                replicaIndex,
-                snapshot,
-                board,
-                monitor.collectObservations(),
-                monitor.findDuplicatedTrustees())
-            .buildHealth(),
-        snapshot.getOutcome().map(outcome -> describeResult(snapshot, outcome)).orElse(null));
+        describeTrustees(snapshot),
+        describeCascade(snapshot),
+        describeWait(snapshot),
+        buildHealth(snapshot, board),
+        describeResult(snapshot));
+  }
+
+  /** Builds this replica's claims for the signed status. */
+  public ReplicaReport buildReport(ElectionSnapshot snapshot, BoardStatus board) {
+    Health health = buildHealth(snapshot, board);
+    return new ReplicaReport(
+        Availability.from(board).getCode(),
+        snapshot.logSize(),
+        turnoutHistory.selectSamples(REPORT_INTERVAL_COUNT),
+        describeWait(snapshot),
+        new Health(
+            health.release(),
+            health.nodes().stream()
+                .filter(node -> node.state() != Health.State.READY || node.alarm() != null)
+                .toList(),
+            health.margins()));
+  }
+
+  /** Reads only {@code snapshot}, so that all replicas build the same status. */
+  static LogStatus buildLogStatus(ElectionSnapshot snapshot, Hash logRoot) {
+    Schedule schedule = snapshot.schedule();
+    Waiting waiting = snapshot.getWaiting();
+    return new LogStatus(
+        snapshot.manifest().getElectionId(),
+        snapshot.logSize(),
+        logRoot,
+        formatName(snapshot.getPhase()),
+        snapshot.clock().timeMs(),
+        getOpenTimeMs(schedule),
+        getCloseTimeMs(schedule),
+        findEmbargoTimeMs(schedule),
+        new LogStatus.Turnout(snapshot.turnout().voterCount(), snapshot.turnout().ballotCount()),
+        snapshot.cascade().isPresent() ? describeTrustees(snapshot) : List.of(),
+        describeCascade(snapshot),
+        new LogStatus.Waiting(
+            waiting.trustees().stream().map(Node::of).toList(), waiting.sinceTimeMs()),
+        describeResult(snapshot));
+  }
+
+  private static long getOpenTimeMs(Schedule schedule) {
+    return schedule.openedTimeMs().orElse(schedule.openingTimeMs());
+  }
+
+  private static long getCloseTimeMs(Schedule schedule) {
+    return schedule.closedTimeMs().orElse(schedule.closingTimeMs());
+  }
+
+  private static @Nullable Long findEmbargoTimeMs(Schedule schedule) {
+    return schedule.embargoTimeMs() == 0 ? null : schedule.embargoTimeMs();
+  }
+
+  private ElectionStatus.Waiting describeWait(ElectionSnapshot snapshot) {
+    Waiting waiting = Waiting.describeWait(snapshot, canExtendWait);
+    return new ElectionStatus.Waiting(
+        waiting.trustees().stream().map(Node::of).toList(),
+        waiting.sinceTimeMs(),
+        waiting.nextStep());
+  }
+
+  private Health buildHealth(ElectionSnapshot snapshot, BoardStatus board) {
+    return new HealthReporter(
+            replicaIndex,
+            snapshot,
+            board,
+            monitor.collectObservations(),
+            monitor.findDuplicatedTrustees())
+        .buildHealth();
+  }
+
+  private static List<TrusteeStatus> describeTrustees(ElectionSnapshot snapshot) {
+    return snapshot.manifest().getTrustees().stream()
+        .map(trustee -> describeTrustee(snapshot, trustee))
+        .toList();
+  }
+
+  private static List<CascadeStep> describeCascade(ElectionSnapshot snapshot) {
+    return snapshot.cascade().map(StatusReporter::describeLeases).orElse(List.of());
+  }
+
+  private static ElectionStatus.@Nullable Result describeResult(ElectionSnapshot snapshot) {
+    return snapshot.getOutcome().map(outcome -> describeOutcome(snapshot, outcome)).orElse(null);
   }
 
   private ReplicaStatus describeReplica(BoardStatus board, Map<String, Long> counters) {
@@ -119,7 +197,7 @@ public final class StatusReporter {
     return ceremony.getDeals().containsKey(memberIndex) ? "dealt" : "none";
   }
 
-  private static List<CascadeStep> describeCascade(Cascade cascade) {
+  private static List<CascadeStep> describeLeases(Cascade cascade) {
     return cascade.getLeaseHistory().stream()
         .map(leaseRecord -> describeStep(cascade, leaseRecord))
         .toList();
@@ -158,7 +236,7 @@ public final class StatusReporter {
                 ", ", "the shuffle at log index " + review.entry().logIndex() + " failed ", ""));
   }
 
-  private static ElectionStatus.Result describeResult(ElectionSnapshot snapshot, Outcome outcome) {
+  private static ElectionStatus.Result describeOutcome(ElectionSnapshot snapshot, Outcome outcome) {
     return snapshot
         .getTally()
         .map(

@@ -2,6 +2,7 @@ package org.mixvote.replica.status;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.mixvote.client.status.ElectionStatus.TurnoutSample;
 import org.mixvote.election.state.ElectionSnapshot;
 
@@ -32,6 +33,15 @@ public final class TurnoutHistory {
 
   synchronized List<TurnoutSample> getSamples() {
     return List.copyOf(samples);
+  }
+
+  /** Returns the first sample, the last one, and up to {@code intervalCount} - 1 between them. */
+  synchronized List<TurnoutSample> selectSamples(int intervalCount) {
+    return samples.size() <= intervalCount
+        ? getSamples()
+        : IntStream.rangeClosed(0, intervalCount)
+            .mapToObj(index -> samples.get(index * (samples.size() - 1) / intervalCount))
+            .toList();
   }
 
   /** Keeps the first sample, and the newest one of each interval. */

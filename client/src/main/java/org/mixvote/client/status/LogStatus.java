@@ -1,0 +1,36 @@
+package org.mixvote.client.status;
+
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import org.mixvote.client.status.ElectionStatus.CascadeStep;
+import org.mixvote.client.status.ElectionStatus.Node;
+import org.mixvote.client.status.ElectionStatus.Result;
+import org.mixvote.client.status.ElectionStatus.TrusteeStatus;
+import org.mixvote.common.Hash;
+
+/**
+ * The part of the status that is a function of the first {@code logSize} entries, so that replicas
+ * sign equal bytes. The components mean the same as those of {@link ElectionStatus}.
+ *
+ * @param trustees empty until the close
+ */
+public record LogStatus(
+    Hash electionId,
+    long logSize,
+    Hash logRoot,
+    String phase,
+    long boardTimeMs,
+    long openTimeMs,
+    long closeTimeMs,
+    @Nullable Long embargoTimeMs,
+    Turnout turnout,
+    List<TrusteeStatus> trustees,
+    List<CascadeStep> cascade,
+    Waiting waiting,
+    @Nullable Result result) {
+  /** The credentials that have voted, and the ballots logged including replaced ones. */
+  public record Turnout(long voterCount, long ballotCount) {}
+
+  /** The nodes whose entries the log lacks. */
+  public record Waiting(List<Node> nodes, long sinceTimeMs) {}
+}
