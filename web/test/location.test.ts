@@ -5,6 +5,12 @@ import { resolveConnection } from "../src/page/location";
 const ELECTION_ID = "ab".repeat(32);
 const HOST_REPLICA = "https://r0.example.org";
 const FRAGMENT_REPLICA = "https://r1.example.org";
+const CONNECTION = {
+  electionId: ELECTION_ID,
+  statusUrls: undefined,
+  manifest: undefined,
+  clockOffsetMs: undefined,
+};
 
 Object.assign(globalThis, {
   location: new URL(
@@ -20,8 +26,19 @@ function resolveWithHostFile(context: TestContext, body: object, status = 200) {
 test("the replicas of election.json override those of the fragment", async (context) => {
   assert.deepEqual(
     await resolveWithHostFile(context, { format_version: 1, replicas: [HOST_REPLICA] }),
-    { electionId: ELECTION_ID, replicaUrls: [HOST_REPLICA] },
+    { ...CONNECTION, replicaUrls: [HOST_REPLICA], clockOffsetMs: 0 },
   );
+});
+
+test("status URLs are relative to the page, and the host's date corrects the clock", async (context) => {
+  context.mock.timers.enable({ apis: ["Date"], now: 65_000 });
+  const host = { format_version: 1, status_urls: [".", "https://mirror.example.org/"] };
+  context.mock.method(globalThis, "fetch", async () =>
+    Response.json(host, { headers: { date: new Date(5000).toUTCString() } }),
+  );
+  const { statusUrls, clockOffsetMs } = (await resolveConnection())!;
+  assert.deepEqual(statusUrls, ["https://vote.example.org", "https://mirror.example.org"]);
+  assert.equal(clockOffsetMs, -60_000);
 });
 
 test("an election.json of another version is refused", async (context) => {
@@ -33,7 +50,7 @@ test("an election.json of another version is refused", async (context) => {
 
 test("a host's JSON error page counts as no election.json", async (context) => {
   assert.deepEqual(await resolveWithHostFile(context, { error: "not_found" }, 404), {
-    electionId: ELECTION_ID,
+    ...CONNECTION,
     replicaUrls: [FRAGMENT_REPLICA],
   });
 });

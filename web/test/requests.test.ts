@@ -1,258 +1,222 @@
-/** Which replicas the page asks, and when, in simulated time. */
+/** Which replicas a voter's page asks, and when, in simulated time. */
 import assert from "node:assert/strict";
 import { test, type TestContext } from "node:test";
-import { setImmediate } from "node:timers/promises";
 import { Board } from "../src/client/board";
-import { waitFor } from "../src/client/http";
 import { ReplicaPool } from "../src/client/replicas";
-import type { Status } from "../src/client/status";
-import { fetchSchedule, StatusWatcher } from "../src/client/status-watcher";
+import { StatusWatcher } from "../src/client/status-watcher";
 import { convertToProblem } from "../src/page/problem";
 import { createVoterTasks } from "../src/page/voter/tasks";
-import { MockBoard } from "./mock/board";
+import { base64, utf8ToBytes } from "../src/protocol/encoding";
+import { parseReceipt } from "../src/protocol/receipt";
+import type { MockBoard } from "./mock/board";
+import { type Behavior, CAST_LATENCY_MS, refuseRequest, startNetwork, URLS } from "./mock/network";
 
-const URLS = Array.from({ length: 7 }, (_, index) => `http://localhost/${index}`);
-const ROUND_TRIP_MS = 40;
-const CAST_LATENCY_MS = 200;
-
-/** Returns a request's latency, which may be Infinity, or "overloaded". */
-type Behavior = (replicaIndex: number, isCast: boolean) => number | "overloaded" | undefined;
-
-/** The page's random order is that of the replica indexes. */
-function startNetwork(context: TestContext, getBehavior: Behavior = () => undefined) {
-  const mock = new MockBoard(URLS.length);
-  const requests: { replicaIndex: number; isCast: boolean; timeMs: number }[] = [];
-  context.mock.timers.enable({ apis: ["setTimeout", "Date"], now: 1_000_000 });
-  context.mock.method(Math, "random", () => 0);
-  context.mock.method(
-    globalThis,
-    "fetch",
-    async (text: string, { body }: { body?: Uint8Array }) => {
-      const url = new URL(text);
-      const replicaIndex = Number.parseInt(url.pathname.slice(1));
-      const isCast = body !== undefined;
-      const behavior =
-        getBehavior(replicaIndex, isCast) ?? (isCast ? CAST_LATENCY_MS : ROUND_TRIP_MS);
-      requests.push({ replicaIndex, isCast, timeMs: Date.now() });
-      if (behavior === "overloaded") return Response.json({ error: behavior }, { status: 503 });
-      await (behavior === Infinity ? new Promise(() => undefined) : waitFor(behavior));
-      return mock.handleRequest(replicaIndex, url, body);
-    },
-  );
-
-  async function runUntilSettled<T>(promise: Promise<T>): Promise<T> {
-    const settlement = Promise.allSettled([promise]);
-    while (!(await Promise.race([settlement, setImmediate(false)]))) context.mock.timers.tick(10);
-    return promise;
-  }
+function startVoter(context: TestContext, getBehavior?: Behavior) {
+  const network = startNetwork(context, getBehavior);
+  const { mock, requests, runUntilSettled } = network;
 
   /** Does what a voter's page does, and returns the cast's latency. */
   async function castVote(): Promise<number> {
-    const board = await Board.connect(mock.election.id, URLS);
+    const board = await Board.connect(mock.election.id, URLS, utf8ToBytes(mock.manifestText));
     const tasks = createVoterTasks(board);
-    await fetchSchedule(board);
+    await new StatusWatcher(board).refreshView("voter");
     const { keys } = await tasks.identifyVoter({ voterNumber: "1", codes: mock.getCodes(1) });
     const startTimeMs = Date.now();
-    assert.ok(
-      "receipt" in
-        (await board.castBallot(tasks.signBallot(keys!, tasks.encryptAnswers(keys!, [1, 1])))),
-    );
+    const ballot = tasks.signBallot(keys!, tasks.encryptAnswers(keys!, [1, 1]));
+    assert.ok("receipt" in (await board.castBallot(ballot)));
     return Date.now() - startTimeMs;
   }
 
-  const watcher = new StatusWatcher(new Board(mock.election, new ReplicaPool(URLS)));
-  async function pollStatus() {
-    context.mock.timers.tick(3000);
-    const view = await runUntilSettled(watcher.refreshView());
-    return { ...view, replicaIndexes: requests.splice(0).map(({ replicaIndex }) => replicaIndex) };
-  }
   return {
-    mock,
-    requests,
-    pollStatus,
-    runUntilSettled,
+    ...network,
+    board: new Board(mock.election, new ReplicaPool(URLS)),
     castVote: () => runUntilSettled(castVote()),
+    listReplicas: () => requests.map(({ replicaIndex }) => replicaIndex),
+    listCastTimesMs() {
+      const casts = requests.filter(({ isCast }) => isCast);
+      return casts.map(({ timeMs }) => timeMs - casts[0]!.timeMs);
+    },
   };
 }
 
-test("a voter contacts f + 1 replicas, and casts once to the fastest", async (context) => {
-  const { requests, castVote } = startNetwork(context, (index, isCast) =>
-    isCast ? undefined : [90, 70, 40][index],
-  );
+test("a voter sends three requests, all to one replica", async (context) => {
+  const { castVote, listReplicas } = startVoter(context);
   await castVote();
-  assert.deepEqual(
-    requests.map(({ replicaIndex }) => replicaIndex),
-    [0, 0, 0, 1, 2, 2],
-  );
+  assert.deepEqual(listReplicas(), [0, 0, 0]);
+});
+
+test("a voter who has a ballot gets its time and receipt from one replica", async (context) => {
+  const { mock, board, runUntilSettled, listReplicas } = startVoter(context);
+  mock.castBallot(1);
+  const form = { voterNumber: "1", codes: mock.getCodes(1) };
+  const { current } = await runUntilSettled(createVoterTasks(board).identifyVoter(form));
+  assert.ok(current?.check.timeMs);
+  assert.deepEqual(listReplicas(), [0, 0]);
+});
+
+test("replicas that collect nothing cost a lookup f + 1 requests", async (context) => {
+  const { mock, board, runUntilSettled, listReplicas } = startVoter(context);
+  mock.selectPeers = () => [];
+  await runUntilSettled(board.fetchCredential(1));
+  assert.deepEqual(listReplicas(), [0, 1, 2]);
 });
 
 test("two silent replicas do not delay the cast", async (context) => {
-  const { castVote } = startNetwork(context, (index) => (index < 2 ? Infinity : undefined));
+  const { castVote } = startVoter(context, (index) => (index < 2 ? Infinity : undefined));
   assert.equal(await castVote(), CAST_LATENCY_MS);
 });
 
 test("two replicas that answer only lookups delay the cast by less than 1 s", async (context) => {
-  const { requests, castVote } = startNetwork(context, (index, isCast) =>
+  const { castVote, listReplicas } = startVoter(context, (index, _, isCast) =>
     isCast && index < 2 ? Infinity : undefined,
   );
   assert.ok((await castVote()) < 1000);
-  assert.equal(new Set(requests.map(({ replicaIndex }) => replicaIndex)).size, 3);
+  assert.equal(new Set(listReplicas()).size, 3);
 });
 
-for (const behavior of [1900, "overloaded"] as const) {
-  test(`a board whose casts are ${behavior} gets f + 1 of them in the first second`, async (context) => {
-    let castCount = 0;
-    const { requests, castVote } = startNetwork(context, (_, isCast) =>
-      isCast && ++castCount <= 7 ? behavior : undefined,
+test("a board whose casts are slow gets f + 1 of them", async (context) => {
+  const { castVote, listCastTimesMs } = startVoter(context, (_, __, isCast) =>
+    isCast ? 3900 : undefined,
+  );
+  await castVote();
+  assert.equal(listCastTimesMs().length, 3);
+});
+
+const CONGESTED_LOOKUPS: Record<string, Behavior> = {
+  "a slow lookup": () => 1200,
+  "a refusal for overload": (index) => (index === 0 ? refuseRequest() : undefined),
+};
+for (const [name, getLookupBehavior] of Object.entries(CONGESTED_LOOKUPS)) {
+  test(`after ${name} a cast is not hedged, but leaves a silent replica`, async (context) => {
+    const castLatenciesMs = [Infinity, 3900];
+    const { castVote, listCastTimesMs } = startVoter(context, (index, url, isCast) =>
+      isCast ? castLatenciesMs.shift() : getLookupBehavior(index, url, isCast),
     );
     await castVote();
-    const casts = requests.filter(({ isCast }) => isCast);
-    assert.equal(casts.filter(({ timeMs }) => timeMs < casts[0]!.timeMs + 1000).length, 3);
+    assert.deepEqual(listCastTimesMs(), [0, 4000]);
   });
 }
 
-test("a cast during an outage retries one replica at a time, and ends soon after it", async (context) => {
+test("a cast backs off during an outage, and ends soon after it", async (context) => {
   const outageMs = 19_000;
   let endTimeMs = Infinity;
-  const { requests, castVote } = startNetwork(context, (_, isCast) => {
+  const { castVote, listCastTimesMs } = startVoter(context, (_, __, isCast) => {
     if (isCast) endTimeMs = Math.min(endTimeMs, Date.now() + outageMs);
-    return isCast && Date.now() < endTimeMs ? "overloaded" : undefined;
+    return isCast && Date.now() < endTimeMs ? refuseRequest("no_recent_tick") : undefined;
   });
   assert.ok((await castVote()) < outageMs + 5000);
-  const retryCount = requests.filter(({ isCast }) => isCast).length - URLS.length;
-  assert.ok(retryCount <= 7, `${retryCount} retries`);
+  assert.deepEqual(
+    listCastTimesMs().map((timeMs) => Math.floor(timeMs / 500) / 2),
+    [0, 0, 0, 0.5, 2, 4, 8, 12, 16, 20],
+  );
 });
 
-test("a watcher asks one replica, and f + 1 when the phase changes", async (context) => {
-  const { mock, pollStatus } = startNetwork(context);
-  assert.equal((await pollStatus()).replicaIndexes.length, 3);
-  for (let count = 0; count < 20; count++)
-    assert.deepEqual((await pollStatus()).replicaIndexes, [0]);
-  mock.stage = "closed";
-  const { status, condition, replicaIndexes } = await pollStatus();
-  assert.deepEqual([status?.phase, condition, replicaIndexes], ["mixing", "live", [0, 0, 1, 2]]);
+test("the retry budget spans queries, and limits only their rate", async (context) => {
+  let requestCount = 0;
+  const { board, runUntilSettled } = startVoter(context, () =>
+    ++requestCount % 3 ? refuseRequest("slow", "") : undefined,
+  );
+  const startTimeMs = Date.now();
+  for (let count = 0; count < 10; count++) await runUntilSettled(board.fetchCredential(1));
+  assert.equal(requestCount, 30);
+  assert.ok(Date.now() - startTimeMs >= (20 - 3) * 2000);
 });
 
-test("f replicas can neither announce nor conceal a phase or an outage", async (context) => {
-  const { mock, pollStatus } = startNetwork(context);
-  const frozenStatus = (await pollStatus()).status!;
-  for (const lie of [
-    { phase: "finished" },
-    { replica: { ...frozenStatus.replica, availability: "no_recent_tick" } },
-  ] as const) {
-    const { replicaIndexes } = await pollStatus();
-    mock.alterStatus = (status) =>
-      [replicaIndexes[0], 1].includes(status.replica.index) ? { ...status, ...lie } : status;
-    const { status, condition } = await pollStatus();
-    assert.deepEqual([status?.phase, condition], ["voting", "live"]);
-  }
-  const { replicaIndexes } = await pollStatus();
-  mock.alterStatus = (status) =>
-    status.replica.index === replicaIndexes[0] ? frozenStatus : status;
-  mock.stage = "closed";
-  for (let count = 0; count < 10; count++) await pollStatus();
-  assert.equal((await pollStatus()).status?.phase, "mixing");
+test("Retry-After is capped, and binds only requests to its sender", async (context) => {
+  let isRefusing = true;
+  const { board, requests, runUntilSettled } = startVoter(context, (index) => {
+    if (index > 0) return refuseRequest("slow", "");
+    if (!isRefusing) return undefined;
+    isRefusing = false;
+    return refuseRequest("overloaded", "86400");
+  });
+  await runUntilSettled(board.fetchCredential(1));
+  const [first, second] = requests;
+  assert.ok(second!.timeMs - first!.timeMs < 100);
+  const delayMs = requests.at(-1)!.timeMs - first!.timeMs;
+  assert.ok(delayMs >= 10_000 && delayMs < 20_000, `${delayMs} ms`);
+  assert.equal(requests.filter(({ replicaIndex }) => replicaIndex === 0).length, 2);
 });
 
-test("one replica behind f + 1 URLs confirms no status", async (context) => {
-  const { mock, pollStatus } = startNetwork(context);
-  mock.alterStatus = (status) =>
-    status.replica.index < 3
-      ? {
-          ...status,
-          phase: "suspended",
-          replica: { ...status.replica, index: 0, availability: "no_recent_tick" },
-        }
-      : status;
-  const { status, condition } = await pollStatus();
-  assert.deepEqual([status?.phase, condition], ["voting", "live"]);
+test("the only replica is not asked before its Retry-After ends", async (context) => {
+  const responses = [refuseRequest("overloaded", "7")];
+  const { requests, runUntilSettled } = startNetwork(context, () => responses.shift());
+  const query = {
+    path: "/manifest.json",
+    handleResponse: ({ status }: { status: number }) => status === 200 || undefined,
+  };
+  await runUntilSettled(new ReplicaPool(URLS.slice(0, 1)).runQuery(query));
+  assert.equal(Math.round((requests[1]!.timeMs - requests[0]!.timeMs) / 1000), 7);
 });
 
-test("a watcher distinguishes error responses from a lost connection", async (context) => {
-  let behavior: ReturnType<Behavior> = "overloaded";
-  const { pollStatus } = startNetwork(context, () => behavior);
-  assert.equal((await pollStatus()).isConnected, true);
-  behavior = Infinity;
-  assert.equal((await pollStatus()).isConnected, false);
+test("a lookup outlasts its timeout while more than f replicas are overloaded", async (context) => {
+  const endTimeMs = 1_120_000;
+  const { board, runUntilSettled } = startVoter(context, () =>
+    Date.now() < endTimeMs ? refuseRequest() : undefined,
+  );
+  assert.equal((await runUntilSettled(board.fetchCredential(1))).stage, "open");
 });
 
-test("f replicas cannot announce an outage while the others are unreachable", async (context) => {
-  const { mock, pollStatus } = startNetwork(context, (index) => (index < 2 ? undefined : Infinity));
-  mock.stallTimeMs = 1000;
-  assert.equal((await pollStatus()).condition, "unconfirmed");
+test("f replicas that claim an overload do not prolong a lookup", async (context) => {
+  const { board, runUntilSettled } = startVoter(context, (index) =>
+    index < 2 ? refuseRequest() : Infinity,
+  );
+  await assert.rejects(runUntilSettled(board.fetchCredential(1)), /no verified answer/);
 });
 
-test("a watcher that starts during an outage recovers, and its turnout never decreases", async (context) => {
-  const { mock, pollStatus } = startNetwork(context);
-  mock.castBallot(1);
-  mock.stallTimeMs = 1000;
-  assert.equal((await pollStatus()).condition, "interrupted");
-  assert.equal((await pollStatus()).replicaIndexes.length, 1);
-  mock.stallTimeMs = undefined;
-  assert.equal((await pollStatus()).condition, "live");
-  mock.alterStatus = (status) => ({ ...status, turnout: { voter_count: 0, history: [] } });
-  assert.equal((await pollStatus()).status?.turnout.voter_count, 1);
-});
-
-const MIXER = { role: "mixer", index: 0 } as const;
-const RESULT = {
-  outcome: "certified",
-  counted_ballot_count: 0,
-  invalid_ballot_count: 0,
-  tally: {},
-} as const;
-const FALSE_FIELDS: Record<string, Partial<Status>> = {
-  turnout: { turnout: { voter_count: 9, history: [] } },
-  exclusion: { trustees: [{ node: MIXER, commitment: "accepted", cascade: "excluded" }] },
-  "rejected commitment": { trustees: [{ node: MIXER, commitment: "rejected", cascade: "absent" }] },
-  "rejected shuffle": { cascade: [{ node: MIXER, start_time_ms: 1, outcome: "rejected" }] },
-  accusation: { cascade: [{ node: MIXER, start_time_ms: 1, outcome: "accepted", evidence: "x" }] },
-};
-
-for (const [name, fields] of Object.entries(FALSE_FIELDS)) {
-  for (const stage of ["closed", "counted"] as const) {
-    test(`f replicas cannot show a false ${name} for a ${stage} election`, async (context) => {
-      const { mock, pollStatus } = startNetwork(context);
-      mock.stage = stage;
-      mock.alterStatus = (status) => ({
-        ...status,
-        result: stage === "counted" ? RESULT : undefined,
-        ...(status.replica.index < 2 && fields),
-      });
-      const { status, condition } = await pollStatus();
-      assert.equal(condition, "live");
-      assert.ok(status!.replica.index >= 2, "the page shows a false document");
-    });
-  }
+interface CollectedBody {
+  statement: string;
+  peer_statements: string[];
 }
 
-test("f replicas cannot hide the shuffles of a sealed cascade", async (context) => {
-  const { mock, pollStatus } = startNetwork(context);
-  mock.stage = "closed";
-  mock.alterStatus = (status) => ({
-    ...status,
-    phase: "embargoed",
-    cascade:
-      status.replica.index < 2 ? [] : [{ node: MIXER, start_time_ms: 1, outcome: "accepted" }],
+/** Each returns the third statement for two replicas that deny a ballot. */
+const FORGERIES: Record<string, (body: CollectedBody, replayed: CollectedBody) => string> = {
+  "a repeated signer": ({ statement }) => statement,
+  "a replayed statement": (_, replayed) => replayed.peer_statements[1]!,
+  "a renamed signer": ({ statement }) => {
+    const bytes = base64.decode(statement);
+    return base64.encode(bytes.with(bytes.length - 65, 2));
+  },
+};
+for (const [name, forgeStatement] of Object.entries(FORGERIES)) {
+  test(`f collectors cannot hide a ballot with ${name}`, async (context) => {
+    const { mock, board, runUntilSettled } = startVoter(context);
+    const oldLog = mock.copyLog();
+    const oldUrl = new URL(
+      `${URLS[0]}/v1/credentials/1?log_size=0&nonce=${"0".repeat(64)}&collect=true`,
+    );
+    const replayed = await oldLog.handleRequest(0, oldUrl).json();
+    oldLog.selectPeers = (index) => [1 - index];
+    mock.castBallot(1);
+    const fetchHonestly = globalThis.fetch;
+    globalThis.fetch = async (text, options) => {
+      const index = URLS.findIndex((url) => String(text).startsWith(url));
+      if (index >= 2) return fetchHonestly(text, options);
+      const body: CollectedBody = await oldLog.handleRequest(index, new URL(String(text))).json();
+      body.peer_statements.push(forgeStatement(body, replayed));
+      return Response.json(body);
+    };
+    assert.ok((await runUntilSettled(board.fetchCredential(1))).currentBallot);
   });
-  assert.equal((await pollStatus()).status?.cascade.length, 1);
+}
+
+test("a fork is reported only from the statements of f + 1 replicas that were asked", async (context) => {
+  let fork: MockBoard;
+  const { mock, board, runUntilSettled, listReplicas } = startVoter(context, (index, url) =>
+    fork.handleRequest(index, url),
+  );
+  fork = mock.copyLog();
+  fork.castBallot(2);
+  const { checkpoint } = parseReceipt(mock.election, mock.castBallot(1));
+  assert.ok((await runUntilSettled(board.lookUpCredential(1, checkpoint))).hasForked);
+  assert.deepEqual(listReplicas(), [0, 1, 2]);
 });
 
-test("any f + 1 finished logs of different lengths show the result", async (context) => {
-  const { mock, pollStatus } = startNetwork(context, (index) => (index < 3 ? undefined : Infinity));
-  mock.stage = "counted";
-  mock.alterStatus = (status) => {
-    const { index } = status.replica;
-    return {
-      ...status,
-      result: RESULT,
-      board_time_ms: index * 3_600_000,
-      replica: { ...status.replica, log_size: 10 + index },
-      turnout: { voter_count: 0, history: [{ time_ms: index, voter_count: 0 }] },
-      trustees: [Object.assign({ decrypted: index > 0 }, status.trustees[0])],
-    };
-  };
-  assert.deepEqual((await pollStatus()).status?.result, RESULT);
+test("a host's false manifest is replaced by the replicas' one", async (context) => {
+  const { mock, runUntilSettled } = startNetwork(context);
+  const manifest = utf8ToBytes(mock.manifestText.replace("true", "false"));
+  const board = await runUntilSettled(Board.connect(mock.election.id, URLS, manifest));
+  assert.deepEqual(board.election.manifest, mock.election.manifest);
 });
 
 for (const [mismatchCount, expectedKey] of [

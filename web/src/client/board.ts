@@ -4,6 +4,7 @@ import type { Checkpoint } from "../protocol/checkpoint";
 import {
   base64,
   ByteReader,
+  computeHash,
   equalBytes,
   HASH_BYTE_COUNT,
   hex,
@@ -27,13 +28,13 @@ import {
   decodeStatement,
   isFinal,
   type LoggedBallot,
+  type Revocation,
   type Statement,
 } from "../protocol/statement";
 import { parseJson } from "./http";
 import { type QueryError, ReplicaPool } from "./replicas";
 
 const RETRACTION_TIMEOUT_MS = 5000;
-const ENTRY_TIME_TIMEOUT_MS = 8000;
 const EMPTY_CHECKPOINT: Checkpoint = { ...EMPTY_TREE, signatures: [] };
 
 /** Statements of f + 1 replicas: with equal content, or of a log that has forked. */
@@ -56,6 +57,8 @@ interface BoardRequest {
   minimumLogSize?: number;
   /** Whether statements agree whatever their content, because only their log size is asked. */
   isLogSizeOnly?: boolean;
+  /** Further query parameters, each after an ampersand. */
+  parameters?: string;
   acceptsReceipt?(receipt: Receipt): boolean;
   acceptsStatement(statement: Statement): boolean;
 }
@@ -65,18 +68,30 @@ interface AnswerBody {
   receipt?: string;
   consistency_proof?: string;
   statement?: string;
+  peer_statements?: string[];
 }
 
 export class Board {
   private newestCheckpoint: Checkpoint = EMPTY_CHECKPOINT;
+  /** Untrusted sources of the signed status. */
+  mirrors?: ReplicaPool;
+  /** What to add to the device's time for the board's. */
+  clockOffsetMs = 0;
 
   constructor(
     readonly election: Election,
     readonly replicas: ReplicaPool,
   ) {}
 
-  static async connect(electionId: Uint8Array, replicaUrls: string[]): Promise<Board> {
+  /** Asks the replicas for the manifest, unless `manifestBytes` is that of `electionId`. */
+  static async connect(
+    electionId: Uint8Array,
+    replicaUrls: string[],
+    manifestBytes?: Uint8Array,
+  ): Promise<Board> {
     const replicas = new ReplicaPool(replicaUrls);
+    if (manifestBytes && equalBytes(computeHash(manifestBytes), electionId))
+      return new Board(decodeElection(manifestBytes, electionId), replicas);
     const election = await replicas
       .runQuery({
         path: "/manifest.json",
@@ -96,7 +111,7 @@ export class Board {
 
   async fetchCredential(rollIndex: number): Promise<CredentialView> {
     const { stage, electionKey, records } = getContent(
-      await this.lookUpCredential(rollIndex),
+      await this.lookUpCredential(rollIndex, undefined, "&with_time=true"),
       "credentials",
     );
     return { stage, electionKey, ...records[0]! };
@@ -136,29 +151,19 @@ export class Board {
     return receipt;
   }
 
-  /** Returns the time of an entry's block, if f + 1 replicas report the same one. It is unsigned. */
-  findEntryTimeMs(logIndex: number): Promise<number | undefined> {
-    const { weakQuorumSize } = this.election;
-    const timesByUrl = new Map<string, number>();
-    return this.replicas
-      .runQuery({
-        path: `/v1/times/${logIndex}`,
-        parallelism: weakQuorumSize,
-        timeoutMs: ENTRY_TIME_TIMEOUT_MS,
-        isRetried: false,
-        handleResponse({ body }, url) {
-          const timeMs = parseJson<{ time_ms: number }>(body).time_ms;
-          requireCheck(Number.isSafeInteger(timeMs), "response", "expected an integer time_ms");
-          const equalTimes = [...timesByUrl.set(url, timeMs).values()].filter(
-            (other) => other === timeMs,
-          );
-          return equalTimes.length >= weakQuorumSize ? timeMs : undefined;
-        },
-      })
-      .catch(() => undefined);
+  /** Returns the receipt of a revocation that a credential statement names. */
+  async fetchRevocationReceipt({ logIndex }: Revocation): Promise<Receipt> {
+    const receipt = await this.findEntryReceipt(logIndex);
+    requireCheck(receipt, "log.fork", `log index ${logIndex} does not hold the stated revocation`);
+    return receipt;
   }
 
   private async findBallotReceipt(logIndex: number): Promise<Receipt | undefined> {
+    const receipt = await this.findEntryReceipt(logIndex);
+    return receipt && isBallotEntry(receipt.entry) ? receipt : undefined;
+  }
+
+  private async findEntryReceipt(logIndex: number): Promise<Receipt | undefined> {
     const answer = await this.requestAnswer({
       path: `/v1/receipts/${logIndex}`,
       acceptsReceipt: (receipt) => receipt.logIndex === logIndex,
@@ -166,14 +171,15 @@ export class Board {
       acceptsStatement: ({ content, logSize }) =>
         (content.type === "logSize" || isFinal(content)) && logSize <= logIndex,
     });
-    if ("entry" in answer) return isBallotEntry(answer.entry) ? answer : undefined;
+    if ("entry" in answer) return answer;
     getContent(answer, "logSize");
     return undefined;
   }
 
-  lookUpCredential(rollIndex: number, base?: Checkpoint): Promise<Agreement> {
+  lookUpCredential(rollIndex: number, base?: Checkpoint, parameters = ""): Promise<Agreement> {
     return this.requestAnswer({
       path: `/v1/credentials/${rollIndex}`,
+      parameters: `&collect=true${parameters}`,
       base,
       acceptsStatement: ({ content }) =>
         content.type === "credentials" &&
@@ -212,6 +218,7 @@ export class Board {
   private async requestFinalAnswer(request: BoardRequest): Promise<Receipt | Agreement> {
     const { statements } = (await this.sendQuery({
       path: "/v1/credentials/0",
+      parameters: "&collect=true",
       signal: request.signal,
       base: EMPTY_CHECKPOINT,
       acceptsStatement: ({ content }) => isFinal(content),
@@ -247,7 +254,8 @@ export class Board {
       return receipt;
     };
 
-    const handleStatement = (statement: Statement): Agreement | undefined => {
+    const handleStatement = (text: string, isDirect: boolean): Agreement | undefined => {
+      const statement = decodeStatement(election, base64.decode(text));
       requireCheck(
         equalBytes(statement.nonce, nonce) &&
           statement.clientLogSize === base.size &&
@@ -257,6 +265,8 @@ export class Board {
         "the statement is outdated or answers another request",
       );
       const hasForked = !isConsistent(base, statement.checkpoint, statement.consistencyProof);
+      // A suspected fork is checked directly, so that no collector selects its evidence.
+      if (hasForked && !isDirect) return undefined;
       const content = request.isLogSizeOnly ? "logSize" : hex.encode(statement.contentBytes);
       const claim = hasForked ? "fork" : content;
       claimsByReplica.set(statement.replicaIndex, { claim, statement });
@@ -271,10 +281,9 @@ export class Board {
     const laggingUrls = new Set<string>();
     return this.replicas
       .runQuery<Receipt | Agreement>({
-        path: `${request.path}?log_size=${base.size}&nonce=${hex.encode(nonce)}`,
+        path: `${request.path}?log_size=${base.size}&nonce=${hex.encode(nonce)}${request.parameters ?? ""}`,
         body: request.body,
         signal: request.signal,
-        parallelism: request.acceptsReceipt ? 1 : election.weakQuorumSize,
         handleResponse(response, url) {
           const body = parseJson<AnswerBody>(response.body);
           if (body.error === "behind") laggingUrls.add(url);
@@ -284,7 +293,10 @@ export class Board {
           }
           if (body.receipt) return handleReceipt(body.receipt, body.consistency_proof ?? "");
           requireCheck(body.statement, "response", "expected a receipt or a statement");
-          return handleStatement(decodeStatement(election, base64.decode(body.statement)));
+          let agreement = handleStatement(body.statement, true);
+          for (const text of body.peer_statements?.slice(0, election.weakQuorumSize - 1) ?? [])
+            agreement ??= handleStatement(text, false);
+          return agreement;
         },
       })
       .catch((error: unknown) => {

@@ -5,6 +5,12 @@ const MAXIMUM_RESPONSE_BYTE_COUNT = 4 << 20;
 export interface HttpResponse {
   status: number;
   body: Uint8Array;
+  /** The server has refused the request because of its load. */
+  isOverloaded: boolean;
+  /** 0 without the header Retry-After. */
+  retryAfterMs: number;
+  /** The server's time, which only the page's own host reveals; else NaN. */
+  timeMs: number;
 }
 
 export function waitFor(durationMs: number): Promise<void> {
@@ -25,8 +31,8 @@ export async function sendRequest(
     body: body?.slice(),
     signal,
     cache: "no-store",
-    // A relative URL names the page's host. Only with credentials can it reuse that connection.
-    credentials: url.includes("://") ? "omit" : "same-origin",
+    // Only with credentials can a request to the page's host reuse the page's connection.
+    credentials: "same-origin",
     redirect: "error",
   });
   const chunks: Uint8Array[] = [];
@@ -41,5 +47,13 @@ export async function sendRequest(
     chunks.push(chunk);
   };
   await response.body?.pipeTo(new WritableStream({ write }));
-  return { status: response.status, body: concatBytes(...chunks) };
+  const { status, headers } = response;
+  const responseBody = concatBytes(...chunks);
+  return {
+    status,
+    body: responseBody,
+    isOverloaded: status === 503 && new TextDecoder().decode(responseBody).includes('"overloaded"'),
+    retryAfterMs: 1000 * Number(headers.get("retry-after")) || 0,
+    timeMs: Date.parse(headers.get("date") ?? ""),
+  };
 }

@@ -2,11 +2,11 @@ import { decodeBallot } from "../protocol/ballot";
 import { formatCheckpoint } from "../protocol/checkpoint";
 import { base64, equalBytes, hex } from "../protocol/encoding";
 import type { Receipt } from "../protocol/receipt";
-import { contradictsReceipt, type CredentialsContent } from "../protocol/statement";
+import { contradictsReceipt, type CredentialsContent, isFinalStage } from "../protocol/statement";
 import type { Agreement, Board } from "./board";
 
 export interface ReceiptCheck {
-  status: "saved" | "replaced" | "counted" | "notCounted" | "contradicted";
+  status: "saved" | "replaced" | "counted" | "notCounted" | "cancelled" | "contradicted";
   /** The text of the evidence file, if the status is "contradicted". */
   evidence?: string;
   stage?: CredentialsContent["stage"];
@@ -16,7 +16,7 @@ export interface ReceiptCheck {
 
 /** Returns the status of a credential's current ballot. */
 export function getBallotStatus(stage: CredentialsContent["stage"]): ReceiptCheck["status"] {
-  return stage === "counted" || stage === "notCounted" ? stage : "saved";
+  return isFinalStage(stage) ? stage : "saved";
 }
 
 export async function checkReceipt(board: Board, receipt: Receipt): Promise<ReceiptCheck> {

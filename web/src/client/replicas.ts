@@ -1,4 +1,4 @@
-/** Failover, hedging and retries over the replicas' public URLs. */
+/** Failover, hedging and retries over the replicas' public URLs, as in docs/voting-page.md. */
 import { type HttpResponse, sendRequest, waitFor } from "./http";
 
 export const QUERY_TIMEOUT_MS = 25_000;
@@ -6,12 +6,17 @@ export const QUERY_TIMEOUT_MS = 25_000;
 const INITIAL_LATENCY_MS = 100;
 /** After this time a replica has closed the connection, and a request takes two more round trips. */
 const CONNECTION_IDLE_TIMEOUT_MS = 10_000;
-const LOOKUP_ALLOWANCE_MS = 150;
-/** A healthy board certifies 99% of ballots within this time. */
-const CAST_ALLOWANCE_MS = 250;
-const MAXIMUM_HEDGE_DELAY_MS = 2000;
-const RETRY_DELAY_MS = 1000;
-const MAXIMUM_RETRY_DELAY_MS = 4000;
+/** A healthy board certifies 99% of ballots, and collects 99% of statements, within this time. */
+const BOARD_ALLOWANCE_MS = 250;
+/** Silence for 1 to 1.5 times this long leads to another replica in any case. */
+const SILENCE_TIMEOUT_MS = 4000;
+const SLOW_LATENCY_MS = 1000;
+const OVERLOAD_MEMORY_MS = 30_000;
+const BACKOFF_MS = 1000;
+const MAXIMUM_BACKOFF_MS = 8000;
+const MAXIMUM_RETRY_AFTER_MS = 10_000;
+/** The retry budget gains one request in this time. */
+const BUDGET_INTERVAL_MS = 2000;
 
 export interface Query<T> {
   path: string;
@@ -20,8 +25,8 @@ export interface Query<T> {
   parallelism?: number;
   timeoutMs?: number;
   signal?: AbortSignal;
-  /** Whether a replica is asked again; default true. If not, the query fails once all have been asked. */
-  isRetried?: boolean;
+  /** A poll asks no replica twice, and leaves a silent one only after the silence timeout. */
+  isPoll?: boolean;
   /** Takes a response of any status. It returns undefined, or throws, to go on asking. */
   handleResponse(response: HttpResponse, url: string): T | undefined;
   /** The query fails early once this holds for the last error of every replica. */
@@ -40,154 +45,203 @@ export class QueryError extends AggregateError {
   }
 }
 
-function computeRetryDelayMs(attempt: number): number {
-  return Math.min(attempt * RETRY_DELAY_MS, MAXIMUM_RETRY_DELAY_MS) * (1 + Math.random() / 2);
+/** "partial" is a valid response that does not suffice, from a replica that had sent none. */
+type AttemptOutcome = "partial" | "failed" | "silent";
+
+function addJitter(durationMs: number): number {
+  return durationMs * (1 + Math.random() / 2);
 }
 
-/** One page's replicas, in one random order that only their measured latencies change. */
+/** One page's replicas. It stays with the one that answered last, whose connection is open. */
 export class ReplicaPool {
-  private readonly shuffledUrls: string[];
+  private rankedUrls: string[];
   private readonly faultCount: number;
-  /** The latency of each replica's last lookup, or Infinity after a failure or a hedged silence. */
-  private readonly latenciesMs = new Map<string, number>();
+  /** When each replica's Retry-After ends. */
+  private readonly retryTimesMs = new Map<string, number>();
+  private fastestLatencyMs?: number;
+  private lastLatencyMs = 0;
+  private overloadTimeMs = -Infinity;
+  /** When the retry budget is full again. */
+  private budgetTimeMs = 0;
   /** The time of the last response of any status. */
   lastResponseTimeMs = 0;
+  /** When a query that is backing off sends its next request. */
+  nextAttemptTimeMs = 0;
 
   constructor(readonly urls: string[]) {
     this.faultCount = Math.floor((urls.length - 1) / 3);
-    this.shuffledUrls = urls
-      .map((url) => ({ url, sortKey: Math.random() }))
+    // The page's own host needs no further connection.
+    this.rankedUrls = urls
+      .map((url) => ({ url, sortKey: url === globalThis.location?.origin ? -1 : Math.random() }))
       .sort((first, second) => first.sortKey - second.sortKey)
       .map(({ url }) => url);
   }
 
-  /** Returns the replicas that answered, fastest first, then the unused ones, then the failed ones. */
-  rankUrls(): string[] {
-    const getRank = (url: string) => this.latenciesMs.get(url) ?? Number.MAX_VALUE;
-    return [...this.shuffledUrls].sort((first, second) => getRank(first) - getRank(second) || 0);
+  /** Tells whether a replica has recently refused a request because of its load. */
+  isOverloaded(): boolean {
+    return Date.now() - this.overloadTimeMs < OVERLOAD_MEMORY_MS;
   }
 
   demoteReplica(url: string): void {
-    this.latenciesMs.set(url, Infinity);
+    this.rankedUrls = [...this.rankedUrls.filter((other) => other !== url), url];
   }
 
-  /**
-   * Asks the best replicas, and adds the next after a failure or a hedge delay. More than f failures
-   * or delays mean overload or an outage, so further replicas are added only slowly.
-   */
+  /** Asks the best replica, and the next one after a failure, an insufficient answer or silence. */
   runQuery<T>(query: Query<T>): Promise<T> {
-    const { parallelism = 1, timeoutMs = QUERY_TIMEOUT_MS, isRetried = true } = query;
+    const { parallelism = 1, timeoutMs = QUERY_TIMEOUT_MS, isPoll } = query;
     const controller = new AbortController();
     const { signal } = controller;
-    const unusedUrls = this.rankUrls();
-    const hedgeDelayMs = this.computeHedgeDelayMs(query);
     const errors = new Map<string, unknown>();
-    const respondingUrls = new Set<string>();
+    const responses = new Map<string, HttpResponse>();
+    const attemptCounts = new Map<string, number>();
     const acceptedUrls = new Set<string>();
-    const pendingStartTimesMs = new Map<string, number>();
-    let addedCount = 0;
+    const pendingUrls = new Set<string>();
     let failureCount = 0;
-    let lastRetryTimeMs = 0;
-    let hedgeTimer: ReturnType<typeof setTimeout>;
-    let timeoutTimer: ReturnType<typeof setTimeout>;
+    let timer: ReturnType<typeof setTimeout>;
 
     return new Promise<T>((resolve, reject) => {
-      const failQuery = (message: string) =>
-        reject(new QueryError(errors.values(), message, respondingUrls.size > 0));
-
-      const askReplica = async (url: string) => {
-        const startTimeMs = Date.now();
-        pendingStartTimesMs.set(url, startTimeMs);
-        const response = await sendRequest(url + query.path, signal, query.body)
-          .catch((error: unknown) => {
-            respondingUrls.delete(url);
-            throw error;
-          })
-          .finally(() => pendingStartTimesMs.delete(url));
-        respondingUrls.add(url);
-        this.lastResponseTimeMs = Date.now();
-        // A cast's latency includes consensus, so it is not comparable with a lookup's.
-        if (!query.body) this.latenciesMs.set(url, this.lastResponseTimeMs - startTimeMs);
-        return query.handleResponse(response, url);
+      const failQuery = (message: string) => {
+        controller.abort();
+        reject(new QueryError(errors.values(), message, responses.size > 0));
       };
 
-      const recordFailure = (url: string, error: unknown) => {
-        this.demoteReplica(url);
-        errors.set(url, error);
-        if (this.urls.every((other) => query.isPermanentError?.(errors.get(other))))
-          failQuery("every replica failed permanently");
-        const isOffline = globalThis.navigator?.onLine === false && respondingUrls.size === 0;
-        if (isOffline && errors.size > this.faultCount) failQuery("the device is offline");
-      };
-
-      // Failed replicas share one schedule, or the waiting voters' requests would prolong an outage.
-      const reserveRetryDelayMs = () => {
-        const intervalMs = computeRetryDelayMs(++failureCount) / parallelism;
-        lastRetryTimeMs = Math.max(lastRetryTimeMs, Date.now()) + intervalMs;
-        return lastRetryTimeMs - Date.now();
-      };
-
-      const pollNextReplica = async (): Promise<void> => {
-        const url = unusedUrls.shift();
-        for (let attempt = 1; url !== undefined && !signal.aborted; attempt++) {
-          let delayMs = computeRetryDelayMs(attempt);
-          try {
-            const result = await askReplica(url);
-            if (result !== undefined) return resolve(result);
-            if (acceptedUrls.add(url).size >= parallelism && attempt === 1) void pollNextReplica();
-          } catch (error) {
-            if (signal.aborted) return;
-            recordFailure(url, error);
-            delayMs = Math.max(delayMs, reserveRetryDelayMs());
-            if (addedCount < this.faultCount && attempt === 1) addReplica();
+      const askReplica = async (url: string): Promise<AttemptOutcome> => {
+        let response: HttpResponse | undefined;
+        attemptCounts.set(url, (attemptCounts.get(url) ?? 0) + 1);
+        pendingUrls.add(url);
+        try {
+          response = await this.sendTimedRequest(url, query, signal);
+          responses.set(url, response);
+          const result = query.handleResponse(response, url);
+          if (result !== undefined) {
+            this.rankedUrls = [...new Set([url, ...this.rankedUrls])];
+            controller.abort();
+            resolve(result);
           }
-          if (!isRetried) {
-            if (errors.size + acceptedUrls.size === this.urls.length)
-              failQuery("every replica was asked");
-            return;
-          }
-          await waitFor(delayMs);
+          return acceptedUrls.size < acceptedUrls.add(url).size ? "partial" : "failed";
+        } catch (error) {
+          if (signal.aborted) return "failed";
+          if (!response) responses.delete(url);
+          this.demoteReplica(url);
+          errors.set(url, error);
+          if (this.urls.every((other) => query.isPermanentError?.(errors.get(other))))
+            failQuery("every replica failed permanently");
+          const isOffline = globalThis.navigator?.onLine === false && responses.size === 0;
+          if (isOffline && errors.size > this.faultCount) failQuery("the device is offline");
+          return "failed";
+        } finally {
+          pendingUrls.delete(url);
+          if (isPoll && attemptCounts.size === this.urls.length && !pendingUrls.size)
+            failQuery("every replica was asked");
         }
       };
 
-      const addReplica = () => {
-        addedCount++;
-        scheduleHedge();
-        void pollNextReplica();
+      /** Returns the least tried of the replicas that may be asked first, and when that is. */
+      const selectReplica = () => {
+        const nowMs = Date.now();
+        return this.rankedUrls
+          .filter((url) => !pendingUrls.has(url) && !(isPoll && attemptCounts.has(url)))
+          .map((url) => ({
+            url,
+            timeMs: Math.max(nowMs, this.retryTimesMs.get(url) ?? 0),
+            count: attemptCounts.get(url) ?? 0,
+          }))
+          .sort((first, second) => first.timeMs - second.timeMs || first.count - second.count)[0];
       };
 
-      const scheduleHedge = () => {
-        clearTimeout(hedgeTimer);
-        hedgeTimer = setTimeout(
-          addReplica,
-          addedCount < this.faultCount ? hedgeDelayMs : MAXIMUM_HEDGE_DELAY_MS,
-        );
+      const askUntilSettled = async () => {
+        let isRetry = false;
+        let earliestTimeMs = 0;
+        while (!signal.aborted) {
+          const target = selectReplica();
+          if (!target) {
+            await waitFor(BACKOFF_MS);
+            continue;
+          }
+          const budgetTimeMs = this.budgetTimeMs - this.faultCount * BUDGET_INTERVAL_MS;
+          const timeMs = Math.max(target.timeMs, earliestTimeMs, isRetry ? budgetTimeMs : 0);
+          const delayMs = timeMs - Date.now();
+          if (delayMs > 2 * MAXIMUM_RETRY_AFTER_MS) {
+            // The device's clock was set back.
+            this.retryTimesMs.clear();
+            this.budgetTimeMs = earliestTimeMs = 0;
+          } else if (delayMs > 0) {
+            this.nextAttemptTimeMs = timeMs;
+            await waitFor(delayMs);
+            continue;
+          }
+          if (isRetry)
+            this.budgetTimeMs = Math.max(this.budgetTimeMs, Date.now()) + BUDGET_INTERVAL_MS;
+          const outcome = await this.raceSilence(
+            askReplica(target.url),
+            this.computeHedgeDelayMs(query, failureCount),
+          );
+          if (outcome === "partial" && acceptedUrls.size < parallelism) return;
+          if (outcome === "silent" && !signal.aborted) this.demoteReplica(target.url);
+          isRetry = outcome !== "partial";
+          // More than f failures mean overload or an outage.
+          if (isRetry && ++failureCount > this.faultCount && outcome === "failed") {
+            const backoffMs = BACKOFF_MS * 2 ** (failureCount - this.faultCount - 1);
+            earliestTimeMs =
+              Date.now() + (Math.min(backoffMs, MAXIMUM_BACKOFF_MS) * (1 + Math.random())) / 2;
+          }
+        }
+      };
+
+      // A voter keeps waiting for as long as more than f replicas say that they are only busy.
+      const scheduleTimeout = () => {
+        timer = setTimeout(() => {
+          const refusals = [...responses.values()].filter(({ isOverloaded }) => isOverloaded);
+          if (!isPoll && refusals.length > this.faultCount) scheduleTimeout();
+          else failQuery(`no verified answer within ${timeoutMs} ms`);
+        }, timeoutMs);
       };
 
       query.signal?.addEventListener("abort", () => failQuery("the query was aborted"), { signal });
-      timeoutTimer = setTimeout(
-        () => failQuery(`no verified answer within ${timeoutMs} ms`),
-        timeoutMs,
+      scheduleTimeout();
+      for (let count = 0; count < parallelism; count++) void askUntilSettled();
+    }).finally(() => clearTimeout(timer));
+  }
+
+  private async sendTimedRequest(
+    url: string,
+    { path, body }: Query<unknown>,
+    signal: AbortSignal,
+  ): Promise<HttpResponse> {
+    const startTimeMs = Date.now();
+    const response = await sendRequest(url + path, signal, body);
+    const nowMs = (this.lastResponseTimeMs = Date.now());
+    if (response.isOverloaded) this.overloadTimeMs = nowMs;
+    if (response.retryAfterMs)
+      this.retryTimesMs.set(
+        url,
+        nowMs + addJitter(Math.min(response.retryAfterMs, MAXIMUM_RETRY_AFTER_MS)),
       );
-      scheduleHedge();
-      for (let count = 0; count < parallelism; count++) void pollNextReplica();
-    }).finally(() => {
-      clearTimeout(hedgeTimer);
-      clearTimeout(timeoutTimer);
-      for (const [url, startTimeMs] of pendingStartTimesMs)
-        if (Date.now() - startTimeMs >= hedgeDelayMs) this.demoteReplica(url);
-      controller.abort();
+    // A cast's latency includes consensus, so it is not comparable with a lookup's.
+    if (!body) {
+      this.lastLatencyMs = Math.max(0, nowMs - startTimeMs);
+      this.fastestLatencyMs = Math.min(this.lastLatencyMs, this.fastestLatencyMs ?? Infinity);
+    }
+    return response;
+  }
+
+  private raceSilence(attempt: Promise<AttemptOutcome>, delayMs: number): Promise<AttemptOutcome> {
+    return new Promise((resolve) => {
+      const timer = setTimeout(() => resolve("silent"), delayMs);
+      void attempt.then(resolve).finally(() => clearTimeout(timer));
     });
   }
 
-  private computeHedgeDelayMs({ body }: Query<unknown>): number {
-    const fastestMs = Math.min(...this.latenciesMs.values());
-    const latencyMs = Number.isFinite(fastestMs) ? Math.max(0, fastestMs) : INITIAL_LATENCY_MS;
+  /** An early hedge pays only if this replica is at fault, and not if the whole board is slow. */
+  private computeHedgeDelayMs({ body, isPoll }: Query<unknown>, failureCount: number): number {
+    const isCongested = this.isOverloaded() || this.lastLatencyMs >= SLOW_LATENCY_MS;
+    if (isPoll || isCongested || failureCount >= this.faultCount)
+      return addJitter(SILENCE_TIMEOUT_MS);
     const isIdle = Date.now() - this.lastResponseTimeMs >= CONNECTION_IDLE_TIMEOUT_MS;
-    const handshakeMs = isIdle ? 2 * latencyMs : 0;
+    const roundTripCount = (body ? 1 : 3) + (isIdle ? 2 : 0);
     return Math.min(
-      handshakeMs + (body ? CAST_ALLOWANCE_MS + latencyMs : LOOKUP_ALLOWANCE_MS + 3 * latencyMs),
-      MAXIMUM_HEDGE_DELAY_MS,
+      BOARD_ALLOWANCE_MS + roundTripCount * (this.fastestLatencyMs ?? INITIAL_LATENCY_MS),
+      SILENCE_TIMEOUT_MS,
     );
   }
 }

@@ -1,159 +1,135 @@
-/** Follows the election through one replica, and asks others only to confirm a change. */
+/** Follows the signed status through one source, and asks others only if it is not current. */
 import type { Board } from "./board";
-import {
-  decodeStatus,
-  deduplicateStatuses,
-  getClaim,
-  isAvailable,
-  selectStatus,
-  type Status,
-} from "./status";
+import type { ReplicaPool } from "./replicas";
+import { decodeSignedStatus, type Report, type SignedStatus, type Status } from "./status";
 
-const STATUS_TIMEOUT_MS = 8000;
-/** A status whose board time has not advanced for this long is confirmed again. */
+const STATUS_TIMEOUT_MS = 13_000;
 export const STALE_AGE_MS = 30_000;
+/** One replica's report can sustain a confirmed interruption for this long. */
+const CONFIRMATION_LIFETIME_MS = 60_000;
 
 export interface StatusView {
-  /** The newest document whose phase, times and result f + 1 replicas have reported. */
+  /** The signed status with the largest log size. */
   status?: Status;
+  /** The claims that came with `status`. */
+  report?: Report;
   /**
-   * "interrupted": replicas respond, but the board is not running. "unconfirmed": too few agree.
-   * "disconnected": none sends a status, which says nothing about the election.
+   * "starting", "interrupted": f + 1 replicas report that the board has not started, or is not
+   * running. "unconfirmed": the status is stale for an unknown reason. "disconnected": no source
+   * sends one, which says nothing about the election.
    */
-  condition: "live" | "interrupted" | "unconfirmed" | "disconnected";
-  /** A replica that has just sent `status`. */
-  sourceUrl?: string;
+  condition: "live" | "starting" | "interrupted" | "unconfirmed" | "disconnected";
   /** A server has just responded, if only with an error, so the device's connection works. */
   isConnected?: boolean;
 }
 
-/** Asks `parallelism` replicas, and more until `isSufficient` holds or the timeout passes. */
-async function collectStatuses(
-  { election, replicas }: Board,
-  parallelism: number,
-  isSufficient: (statuses: Status[]) => boolean,
-): Promise<Map<string, Status>> {
-  const statusesByUrl = new Map<string, Status>();
-  await replicas
-    .runQuery({
-      path: "/v1/status",
-      parallelism,
-      timeoutMs: STATUS_TIMEOUT_MS,
-      isRetried: false,
-      handleResponse({ body }, url) {
-        statusesByUrl.set(url, decodeStatus(election, body));
-        return isSufficient([...statusesByUrl.values()]) || undefined;
-      },
-    })
-    .catch(() => undefined);
-  return statusesByUrl;
+function isReady({ claims }: Report): boolean {
+  return claims.availability === "ready";
 }
 
 export class StatusWatcher {
-  private view: StatusView = { condition: "disconnected" };
-  /** The device's time and the board's at the last confirmation. */
-  private confirmation = { timeMs: 0, boardTimeMs: 0 };
-  private progressTimeMs = 0;
+  private status?: Status;
+  private report?: Report;
+  private interruptionTimeMs = 0;
+  /** Only a status beyond the last live one can show that the device's clock is wrong. */
+  private liveLogSize = 0;
 
   constructor(private readonly board: Board) {}
 
-  async refreshView(): Promise<StatusView> {
+  /** Returns the board's time, as well as the device knows it. */
+  getTimeMs(): number {
+    return Date.now() + this.board.clockOffsetMs;
+  }
+
+  /**
+   * A watcher leaves the mirrors only if none answers: in an outage all watchers find them stale,
+   * and would prolong it. A voter needs a replica anyway.
+   */
+  async refreshView(role: "voter" | "watcher"): Promise<StatusView> {
+    const { mirrors, replicas } = this.board;
     const startTimeMs = Date.now();
-    const view = await this.fetchView();
-    return { ...view, isConnected: this.board.replicas.lastResponseTimeMs >= startTimeMs };
+    let condition = mirrors ? await this.askMirrors(mirrors) : "disconnected";
+    if (condition === "disconnected" || (condition !== "live" && role === "voter"))
+      condition = await this.askReplicas();
+    const { status, report } = this;
+    return { status, report, condition, isConnected: replicas.lastResponseTimeMs >= startTimeMs };
   }
 
-  private async fetchView(): Promise<StatusView> {
-    if (!this.view.status) return this.confirmView();
-    const [answer] = await collectStatuses(this.board, 1, () => true);
-    if (!answer) return (this.view = { status: this.view.status, condition: "disconnected" });
-    const [sourceUrl, status] = answer;
-    if (this.needsConfirmation(this.view.status, status)) return this.confirmView();
-    const { board_time_ms: boardTimeMs, turnout } = this.view.status;
-    if (status.board_time_ms < boardTimeMs || status.turnout.voter_count < turnout.voter_count)
-      return this.view;
-    if (status.board_time_ms > boardTimeMs) this.progressTimeMs = Date.now();
-    return (this.view = { ...this.view, status, sourceUrl });
-  }
-
-  private needsConfirmation(shown: Status, status: Status): boolean {
-    const elapsedMs = Date.now() - this.confirmation.timeMs;
-    const hasClosed = this.confirmation.boardTimeMs + elapsedMs >= shown.close_time_ms;
-    return (
-      getClaim(status) !== getClaim(shown) ||
-      this.view.condition !== (isAvailable(status) ? "live" : "interrupted") ||
-      Date.now() - this.progressTimeMs > STALE_AGE_MS ||
-      status.board_time_ms > this.confirmation.boardTimeMs + elapsedMs + STALE_AGE_MS ||
-      // One replica must not be able to conceal a change for long.
-      elapsedMs > (hasClosed ? 2 : 20) * STALE_AGE_MS
-    );
-  }
-
-  private async confirmView(): Promise<StatusView> {
-    const { election, replicas } = this.board;
-    const shown = this.view.status;
-    const isStale =
-      this.view.condition === "interrupted" || Date.now() - this.progressTimeMs > STALE_AGE_MS;
-    const isLive = (status: Status) =>
-      status.phase === "finished" ||
-      (isAvailable(status) &&
-        status.board_time_ms >= this.confirmation.boardTimeMs + (isStale ? 1 : 0));
-    const selectLive = (statuses: Status[]) =>
-      selectStatus(statuses.filter(isLive), election.weakQuorumSize);
-    const selectStalled = (statuses: Status[]) =>
-      selectStatus(
-        statuses.filter((status) => !isLive(status)),
-        election.weakQuorumSize,
-      );
-
-    const statusesByUrl = await collectStatuses(this.board, election.weakQuorumSize, (statuses) =>
-      Boolean(selectLive(statuses) ?? selectStalled(statuses)),
-    );
-    const statuses = [...statusesByUrl.values()];
-    const live = selectLive(statuses);
-    const status = live ?? selectStalled(statuses);
-    if (!status) {
-      const hasEnoughReplicas = deduplicateStatuses(statuses).length >= election.weakQuorumSize;
-      const condition = statuses.some(isLive) || !hasEnoughReplicas ? "unconfirmed" : "interrupted";
-      return (this.view = {
-        status: shown,
-        condition: statuses.length > 0 ? condition : "disconnected",
-      });
-    }
-
-    for (const [url, other] of statusesByUrl) {
-      const isOutlier = Math.abs(other.board_time_ms - status.board_time_ms) > STALE_AGE_MS;
-      if (isOutlier || getClaim(other) !== getClaim(status) || isLive(other) !== isLive(status))
-        replicas.demoteReplica(url);
-    }
-    // An honest replica has reached the (f + 1)th latest board time.
-    const boardTimeMs = deduplicateStatuses(statuses)
-      .map((other) => other.board_time_ms)
-      .sort((first, second) => second - first)[election.weakQuorumSize - 1]!;
-    if (!live || boardTimeMs > this.confirmation.boardTimeMs) this.progressTimeMs = Date.now();
-    this.confirmation = {
-      timeMs: Date.now(),
-      boardTimeMs: Math.max(boardTimeMs, this.confirmation.boardTimeMs),
-    };
-    // Replicas lag each other slightly, and the turnout must not step backwards.
-    const lagMs =
-      shown && getClaim(shown) === getClaim(status)
-        ? shown.board_time_ms - status.board_time_ms
-        : 0;
-    return (this.view = {
-      status: lagMs > 0 && lagMs < STALE_AGE_MS ? shown : status,
-      condition: live ? "live" : "interrupted",
-      sourceUrl: replicas.urls.find((url) => statusesByUrl.get(url) === status),
+  private async askMirrors(mirrors: ReplicaPool): Promise<StatusView["condition"]> {
+    let condition: StatusView["condition"] = "disconnected";
+    await this.pollSources(mirrors, ({ status }) => {
+      condition = this.isCurrent(status) ? "live" : "unconfirmed";
+      return condition === "live";
     });
+    return condition;
   }
-}
 
-/** Believes one replica that polls are open as the manifest has scheduled; anything else takes f + 1. */
-export async function fetchSchedule(board: Board): Promise<StatusView> {
-  const [status] = (await collectStatuses(board, 1, () => true)).values();
-  if (!status) return { condition: "disconnected" };
-  const isScheduled = status.close_time_ms === Date.parse(board.election.manifest.closing_time);
-  return isScheduled && status.phase === "voting" && isAvailable(status)
-    ? { status, condition: "live" }
-    : new StatusWatcher(board).refreshView();
+  private async askReplicas(): Promise<StatusView["condition"]> {
+    const { election, replicas } = this.board;
+    // One URL yields one report, and a replica that replays another's report cannot count twice.
+    const reportsBySigner = new Map<number, Report>();
+    const isConfirmed = (predicate: (report: Report) => boolean) =>
+      [...reportsBySigner.values()].filter(predicate).length >= election.weakQuorumSize;
+    const wasInterrupted = Date.now() - this.interruptionTimeMs < CONFIRMATION_LIFETIME_MS;
+    let condition: StatusView["condition"] = "disconnected";
+
+    const judgeFile = ({ status, report }: SignedStatus): StatusView["condition"] => {
+      reportsBySigner.set(report.replicaIndex, report);
+      if (this.status?.result || (isReady(report) && this.isCurrent(status))) return "live";
+      if (!this.status && isConfirmed(({ claims }) => claims.log_size === 0)) return "starting";
+      if (!isReady(report) && wasInterrupted) return "interrupted";
+      if (isConfirmed((other) => !isReady(other))) {
+        this.interruptionTimeMs = Date.now();
+        return "interrupted";
+      }
+      if (!this.status || !isConfirmed(isReady) || this.status.log_size <= this.liveLogSize)
+        return "unconfirmed";
+      // An honest replica has a recent tick, so the device's clock is ahead.
+      this.board.clockOffsetMs = this.status.board_time_ms - Date.now();
+      return "live";
+    };
+
+    await this.pollSources(replicas, (file) => {
+      condition = judgeFile(file);
+      if (condition === "live") {
+        this.interruptionTimeMs = 0;
+        this.liveLogSize = this.status!.log_size;
+      }
+      return condition !== "unconfirmed" || isConfirmed(isReady);
+    });
+    return condition;
+  }
+
+  /** Asks one source after another, until `isSufficient` holds or all have been asked. */
+  private async pollSources(
+    sources: ReplicaPool,
+    isSufficient: (file: SignedStatus) => boolean,
+  ): Promise<void> {
+    await sources
+      .runQuery({
+        path: "/v1/signed-status",
+        timeoutMs: STATUS_TIMEOUT_MS,
+        isPoll: true,
+        handleResponse: ({ body }) => {
+          const file = decodeSignedStatus(this.board.election, body);
+          this.recordFile(file);
+          return isSufficient(file) || undefined;
+        },
+      })
+      .catch(() => undefined);
+  }
+
+  private recordFile({ status, report }: SignedStatus): void {
+    if (!status || status.log_size < (this.status?.log_size ?? 0)) return;
+    this.status = status;
+    this.report = report;
+    // A signed tick cannot be in the future.
+    this.board.clockOffsetMs += Math.max(0, status.board_time_ms - this.getTimeMs());
+  }
+
+  private isCurrent(status: Status | undefined): boolean {
+    return Boolean(
+      status && (status.result || this.getTimeMs() - status.board_time_ms <= STALE_AGE_MS),
+    );
+  }
 }

@@ -1,11 +1,12 @@
 import { useLayoutEffect, useMemo, useRef, useState } from "preact/hooks";
 import { Board } from "../client/board";
-import { hex } from "../protocol/encoding";
+import { ReplicaPool } from "../client/replicas";
+import { hex, utf8ToBytes } from "../protocol/encoding";
 import { Heading, Outcome } from "./components/layout";
 import { useTask } from "./components/use-task";
 import { Frame } from "./frame";
 import { trackLink } from "./link-expiry";
-import { buildFragment, consumeFragment, resolveConnection } from "./location";
+import { buildFragment, type Connection, consumeFragment, resolveConnection } from "./location";
 import { SectionRouter } from "./section-router";
 import { SetupScreen } from "./setup-screen";
 import { loadLanguage, loadLetterLanguage, saveLanguage, saveLetterLanguage } from "./storage";
@@ -17,6 +18,14 @@ const TRANSIENT_PROBLEMS: MessageKey[] = [
   "error.unreachable",
 ];
 const RECONNECT_DELAY_MS = 10_000;
+
+async function openBoard(connection: Connection): Promise<Board> {
+  const { electionId, replicaUrls, statusUrls, manifest = "", clockOffsetMs = 0 } = connection;
+  const board = await Board.connect(hex.decode(electionId), replicaUrls, utf8ToBytes(manifest));
+  board.mirrors = statusUrls && new ReplicaPool(statusUrls);
+  board.clockOffsetMs = clockOffsetMs;
+  return board;
+}
 
 export function Application() {
   const [parameters, setParameters] = useState(consumeFragment);
@@ -52,11 +61,7 @@ function ElectionPage({ parameters }: { parameters: URLSearchParams }) {
   const connectToBoard = () =>
     runTask(async () => {
       const connection = await resolveConnection();
-      setBoard(
-        connection
-          ? await Board.connect(hex.decode(connection.electionId), connection.replicaUrls)
-          : "unconfigured",
-      );
+      setBoard(connection ? await openBoard(connection) : "unconfigured");
     });
   useLayoutEffect(() => void connectToBoard(), []);
   useLayoutEffect(() => {

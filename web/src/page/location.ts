@@ -10,12 +10,19 @@ const MAXIMUM_REPLICA_COUNT = 31;
 export interface Connection {
   electionId: string;
   replicaUrls: string[];
+  statusUrls?: string[];
+  manifest?: string;
+  /** The host's time minus the device's. */
+  clockOffsetMs?: number;
 }
 
 interface HostConfiguration {
   format_version?: number;
   election_id?: string;
   replicas?: string[];
+  status_urls?: string[];
+  manifest?: string;
+  clockOffsetMs?: number;
 }
 
 function readFragment(): URLSearchParams {
@@ -62,7 +69,7 @@ export function parseReplicaUrls(texts: string[]): string[] | undefined {
 
 async function fetchHostConfiguration(): Promise<HostConfiguration> {
   if (isLocalCopy()) return {};
-  const { status, body } = await sendRequest(
+  const { status, body, timeMs } = await sendRequest(
     "election.json",
     AbortSignal.timeout(QUERY_TIMEOUT_MS),
   ).catch((error: unknown) => {
@@ -84,7 +91,7 @@ async function fetchHostConfiguration(): Promise<HostConfiguration> {
     "host.version",
     `election.json has format_version ${host.format_version}, expected 1`,
   );
-  return host;
+  return { ...host, clockOffsetMs: timeMs - Date.now() || 0 };
 }
 
 /**
@@ -101,5 +108,11 @@ export async function resolveConnection(): Promise<Connection | undefined> {
     "link.election",
     "the link's election id is not 64 hexadecimal digits",
   );
-  return electionId && replicaUrls ? { electionId, replicaUrls } : undefined;
+  const { manifest, clockOffsetMs } = host;
+  const statusUrls = parseReplicaUrls(
+    host.status_urls?.map((url) => new URL(url, location.href).href) ?? [],
+  );
+  return electionId && replicaUrls
+    ? { electionId, replicaUrls, statusUrls, manifest, clockOffsetMs }
+    : undefined;
 }

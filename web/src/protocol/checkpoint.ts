@@ -62,6 +62,20 @@ export function isValidSignature(
   return key !== undefined && isSignedBy(key, signature, message);
 }
 
+/** Tells whether all `signatures` are valid, and from distinct replicas in ascending order. */
+export function areValidSignatures(
+  election: Election,
+  signatures: ReplicaSignature[],
+  message: Uint8Array,
+  isSignedBy = isValidEd25519Signature,
+): boolean {
+  return signatures.every(
+    (signature, index) =>
+      signature.replicaIndex > (signatures[index - 1]?.replicaIndex ?? -1) &&
+      isValidSignature(election, signature, message, isSignedBy),
+  );
+}
+
 export function isQuorum(
   election: Election,
   signatures: ReplicaSignature[],
@@ -70,11 +84,7 @@ export function isQuorum(
 ): boolean {
   return (
     signatures.length >= election.quorumSize &&
-    signatures.every(
-      (signature, index) =>
-        signature.replicaIndex > (signatures[index - 1]?.replicaIndex ?? -1) &&
-        isValidSignature(election, signature, message, isSignedBy),
-    )
+    areValidSignatures(election, signatures, message, isSignedBy)
   );
 }
 

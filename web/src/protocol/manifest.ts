@@ -23,6 +23,7 @@ export interface Manifest extends RuleSource {
   questions: Question[];
   closing_time: string;
   revoting_allowed: boolean;
+  minimum_ballot_count: number;
   replicas: Identity[];
   mixers: Identity[];
   registrars: Identity[];

@@ -18,16 +18,33 @@ import { type Point, POINT_BYTE_COUNT, readPoint } from "./group";
 import type { Election } from "./manifest";
 import type { Receipt } from "./receipt";
 
-export const STAGES = ["notOpen", "open", "closed", "counted", "notCounted", "suspended"] as const;
+export const STAGES = [
+  "notOpen",
+  "open",
+  "closed",
+  "counted",
+  "notCounted",
+  "suspended",
+  "cancelled",
+] as const;
+export const REVOCATION_REASONS = ["paper", "ineligible"] as const;
 
 export interface LoggedBallot {
   hash: Uint8Array;
   logIndex: number;
 }
 
+export interface Revocation {
+  reason: (typeof REVOCATION_REASONS)[number];
+  logIndex: number;
+  timeMs: number;
+}
+
 export interface CredentialRecord {
   publicKey: Uint8Array;
   currentBallot?: LoggedBallot;
+  ballotTimeMs?: number;
+  revocation?: Revocation;
 }
 
 export interface CredentialsContent {
@@ -55,6 +72,12 @@ export interface Statement {
   replicaIndex: number;
 }
 
+function readRevocation(reader: ByteReader): Revocation {
+  const reason = REVOCATION_REASONS[reader.readUint(1)];
+  requireCheck(reason, "encoding", "expected a revocation reason of 0 or 1");
+  return { reason, logIndex: reader.readUint(8), timeMs: reader.readUint(8) };
+}
+
 function readContent(reader: ByteReader): Content {
   const type = reader.readUint(1);
   if (type === 1) {
@@ -65,9 +88,9 @@ function readContent(reader: ByteReader): Content {
     };
   }
   if (type === 3) return { type: "logSize" };
-  requireCheck(type === 2, "encoding", `statement type is ${type}, expected 1 to 3`);
+  requireCheck(type === 2 || type === 4, "encoding", `statement type is ${type}, expected 1 to 4`);
   const stage = STAGES[reader.readUint(1)];
-  requireCheck(stage, "encoding", "expected a stage from 0 to 5");
+  requireCheck(stage, "encoding", "expected a stage from 0 to 6");
   return {
     type: "credentials",
     stage,
@@ -79,6 +102,10 @@ function readContent(reader: ByteReader): Content {
         hash: reader.readHash(),
         logIndex: reader.readUint(8),
       })),
+      ...(type === 4 && {
+        ballotTimeMs: reader.readOptional(() => reader.readUint(8)),
+        revocation: reader.readOptional(() => readRevocation(reader)),
+      }),
     })),
   };
 }
@@ -127,10 +154,13 @@ export function decodeStatement(election: Election, bytes: Uint8Array): Statemen
 
 /** Tells whether `content` describes the state after the outcome, when no ballot can be logged. */
 export function isFinal(content: Content): boolean {
-  return (
-    content.type === "credentials" &&
-    (content.stage === "counted" || content.stage === "notCounted")
-  );
+  return content.type === "credentials" && isFinalStage(content.stage);
+}
+
+export function isFinalStage(
+  stage: CredentialsContent["stage"],
+): stage is "counted" | "notCounted" | "cancelled" {
+  return stage === "counted" || stage === "notCounted" || stage === "cancelled";
 }
 
 /** Tells whether a statement and `receipt` cannot both be true. */

@@ -1,8 +1,6 @@
 import assert from "node:assert/strict";
 import type { Fixture } from "./fixture";
-import type { Status } from "../../src/client/status";
-import { parseTrackingCode } from "../../src/protocol/receipt";
-import { alterResponses } from "./altered-responses";
+import { alterSignedStatus } from "./altered-responses";
 import {
   CAST_BUTTON,
   CAST_ROUTE,
@@ -23,16 +21,19 @@ export function registerCountingTests({ cluster, testInBrowser }: Fixture): void
     await inspectScreen(page, "watch-voting", "4 of 4 servers; needs 3");
     await waitForText(page, "Polls are open");
     const evidence = "the shuffle at log index 412 failed shuffle.proof (replica 0)";
-    await alterResponses<Status>(page, /\/v1\/status/, (status) => ({
+    await alterSignedStatus(page, cluster, (status) => ({
       ...status,
       phase: "mixing",
+      trustees: [
+        { node: { role: "mixer", index: 0 }, commitment: "accepted", cascade: "excluded" },
+      ],
       waiting: { ...status.waiting, nodes: [{ role: "replica", index: 3 }] },
       cascade: (["rejected", "expired", "accepted", "leased"] as const).map((outcome, index) => ({
         node: { role: index === 0 ? "mixer" : "replica", index },
         outcome,
         start_time_ms: status.open_time_ms + 9000 * index,
-        end_time_ms: outcome === "leased" ? null : status.open_time_ms + 9000 * (index + 1),
-        evidence: outcome === "rejected" ? evidence : null,
+        end_time_ms: outcome === "leased" ? undefined : status.open_time_ms + 9000 * (index + 1),
+        evidence: outcome === "rejected" ? evidence : undefined,
       })),
     }));
     await inspectScreen(page, "watch-mixing", evidence);
@@ -75,7 +76,7 @@ export function registerCountingTests({ cluster, testInBrowser }: Fixture): void
       await prepareBallot(page, voter);
       const startTimeMs = Date.now();
       const replacedCode = await castBallot(page);
-      const timeMs = await cluster.board.findEntryTimeMs(parseTrackingCode(replacedCode).logIndex);
+      const timeMs = (await cluster.board.fetchCredential(voter.voter)).ballotTimeMs;
       assert.ok(timeMs! >= startTimeMs && timeMs! <= Date.now(), `the ballot's time is ${timeMs}`);
       await prepareBallot(page, voter, ["Blank", "Neither"]);
       const countedCode = await castBallot(page);

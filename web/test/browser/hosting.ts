@@ -6,6 +6,7 @@ import { createServer } from "node:http";
 import type { AddressInfo } from "node:net";
 import { pathToFileURL } from "node:url";
 import { computeHash, hex, utf8ToBytes } from "../../src/protocol/encoding";
+import { alterResponses } from "./altered-responses";
 import { runCommand } from "./cluster";
 import {
   castBallot,
@@ -50,7 +51,7 @@ export function registerHostingTests({ cluster, testInBrowser }: Fixture): void 
     await castBallot(page);
     for (const { origin, search } of requests) {
       assert.ok(replicaUrls.includes(origin), `request to ${origin}`);
-      assert.match(search, /^(\?log_size=\d+&nonce=[0-9a-f]{64})?$/);
+      assert.match(search, /^(\?log_size=\d+&nonce=[0-9a-f]{64}(&collect=true&with_time=true)?)?$/);
     }
     const otherHost = await serveFiles({ "/": "reachable" });
     const violatedDirective = await page.evaluate(
@@ -101,6 +102,10 @@ export function registerHostingTests({ cluster, testInBrowser }: Fixture): void 
   });
 
   testInBrowser("does not take overloaded replicas for another election", async (page) => {
+    await alterResponses<object>(page, /election\.json/, (host) => ({
+      ...host,
+      manifest: undefined,
+    }));
     await page.route(
       /manifest\.json/,
       (route) => route.fulfill({ status: 503, json: { error: "overloaded" } }),

@@ -1,6 +1,7 @@
 /** An in-process board that signs real receipts and statements, and fails as a test tells it to. */
 import { ed25519 } from "@noble/curves/ed25519.js";
 import type { Status } from "../../src/client/status";
+import type { ReportedClaims } from "../../src/page/watch/claims";
 import { decodeBallot, encryptAnswers, signBallot } from "../../src/protocol/ballot";
 import { type Checkpoint, formatCheckpoint } from "../../src/protocol/checkpoint";
 import { deriveCredential, VOTER_CODE } from "../../src/protocol/credential";
@@ -18,7 +19,12 @@ import {
 import { encodePoint, GENERATOR } from "../../src/protocol/group";
 import { decodeElection, type Election } from "../../src/protocol/manifest";
 import { getLeftSize, hashLeaf } from "../../src/protocol/merkle";
-import { type LoggedBallot, STAGES } from "../../src/protocol/statement";
+import {
+  type LoggedBallot,
+  type Revocation,
+  REVOCATION_REASONS,
+  STAGES,
+} from "../../src/protocol/statement";
 import { formatCode } from "../../src/protocol/typed-code";
 import vectors from "../client-vectors.json";
 import { createReferenceTree } from "../reference-tree";
@@ -33,16 +39,37 @@ const PHASES = {
   closed: "mixing",
   counted: "finished",
   notCounted: "finished",
+  cancelled: "finished",
 } as const;
+const OUTCOMES: Record<string, NonNullable<Status["result"]>["outcome"] | undefined> = {
+  counted: "certified",
+  notCounted: "too_few_ballots",
+  cancelled: "cancelled",
+};
+export const CANCELLATION_REASON = "Order 17 of the <b>High Court</b>";
 export const BALLOT_TIME_MS = Date.UTC(2020, 1, 9, 10, 11, 12);
+
+export type MockReport = ReportedClaims & { availability: string; log_size: number };
+export type StatusFile = ReturnType<MockBoard["buildStatusFile"]>;
 
 export class MockBoard {
   readonly election: Election;
   stage: (typeof STAGES)[number] = "open";
   /** The time of the last tick while the board has no quorum. */
   stallTimeMs?: number;
+  /** The clock of the board's ticks. */
+  getTimeMs = () => Date.now();
+  /** Alters the status that f + 1 replicas sign. */
   alterStatus = (status: Status) => status;
-  private readonly manifestText: string;
+  /** Alters what one replica claims. */
+  alterReport = (report: MockReport, _replicaIndex: number) => report;
+  /** Alters the file after it is signed. */
+  alterStatusFile = (file: StatusFile, _replicaIndex: number) => file;
+  /** Returns the peers whose statements a replica adds to its own. */
+  selectPeers = (replicaIndex: number) =>
+    this.listSigners(replicaIndex).filter((index) => index !== replicaIndex);
+  readonly revocations = new Map<number, Revocation>();
+  readonly manifestText: string;
   private readonly entries: Uint8Array[] = [Uint8Array.of(0)];
   private readonly tree = createReferenceTree((index) => this.entries[index]!);
   private checkpoint?: Checkpoint;
@@ -76,6 +103,34 @@ export class MockBoard {
     return this.formatReceipt(this.entries.length - 1);
   }
 
+  revokeCredential(rollIndex: number, reason: Revocation["reason"]): void {
+    const logIndex = this.entries.push(Uint8Array.of(0xff, rollIndex)) - 1;
+    this.revocations.set(rollIndex, { reason, logIndex, timeMs: BALLOT_TIME_MS });
+  }
+
+  /** Returns the status file of an honest replica, or one whose status only `signerIndexes` sign. */
+  buildStatusFile(
+    replicaIndex: number,
+    signerIndexes = this.listSigners(replicaIndex),
+    alterStatus = this.alterStatus,
+  ) {
+    const signText = (purpose: string, text: string, index: number) => ({
+      replica_index: index,
+      signature: hex.encode(
+        signMessage(`replica ${index}`, encodeLabel(purpose), this.election.id, utf8ToBytes(text)),
+      ),
+    });
+    const status = JSON.stringify(alterStatus(this.buildStatus()));
+    const report = JSON.stringify(this.alterReport(this.buildReport(), replicaIndex));
+    return {
+      format_version: 1,
+      status: status as string | undefined,
+      signatures: signerIndexes.map((index) => signText("status", status, index)),
+      report,
+      report_signature: signText("status-report", report, replicaIndex),
+    };
+  }
+
   /** Returns an independent board with the same log and stage, for the default manifest. */
   copyLog(): MockBoard {
     const copy = new MockBoard(this.election.replicaKeys.length);
@@ -92,12 +147,12 @@ export class MockBoard {
   }
 
   handleRequest(replicaIndex: number, url: URL, body?: Uint8Array): Response {
-    const [, route, parameter] = /\/v1\/(\w+)\/?(\w*)/.exec(url.pathname) ?? [];
+    const [, route, parameter] = /\/v1\/([\w-]+)\/?(\w*)/.exec(url.pathname) ?? [];
     if (!route) return new Response(this.manifestText);
-    if (route === "status") return Response.json(this.alterStatus(this.buildStatus(replicaIndex)));
+    if (route === "signed-status")
+      return Response.json(this.alterStatusFile(this.buildStatusFile(replicaIndex), replicaIndex));
     if (this.stallTimeMs !== undefined)
       return Response.json({ error: "no_recent_tick" }, { status: 503 });
-    if (route === "times") return Response.json({ time_ms: BALLOT_TIME_MS });
 
     const clientLogSize = Number(url.searchParams.get("log_size"));
     if (clientLogSize > this.entries.length) {
@@ -111,10 +166,10 @@ export class MockBoard {
         receipt: this.formatReceipt(logIndex),
         consistency_proof: base64.encode(encodeProof()),
       });
-    const sendStatement = (...content: Uint8Array[]) => {
+    const signStatement = (signerIndex: number, content: Uint8Array[]) => {
       const { size, root, signatures } = this.certifyLog();
       const { id } = this.election;
-      const signer = Uint8Array.of(replicaIndex);
+      const signer = Uint8Array.of(signerIndex);
       const fields = concatBytes(
         hex.decode(url.searchParams.get("nonce")!),
         ...[clientLogSize, size].map((value) => encodeUint(value, 8)),
@@ -124,16 +179,21 @@ export class MockBoard {
         ...content,
       );
       const signature = signMessage(
-        `replica ${replicaIndex}`,
+        `replica ${signerIndex}`,
         encodeLabel("statement"),
         id,
         signer,
         fields,
       );
-      return Response.json({
-        statement: base64.encode(concatBytes(Uint8Array.of(1), fields, signer, signature)),
-      });
+      return base64.encode(concatBytes(Uint8Array.of(1), fields, signer, signature));
     };
+    const sendStatement = (...content: Uint8Array[]) =>
+      Response.json({
+        statement: signStatement(replicaIndex, content),
+        peer_statements: url.searchParams.has("collect")
+          ? this.selectPeers(replicaIndex).map((peerIndex) => signStatement(peerIndex, content))
+          : undefined,
+      });
 
     const index = Number(parameter);
     if (route === "receipts")
@@ -141,10 +201,30 @@ export class MockBoard {
     if (route === "credentials") {
       const current = this.currentBallots.get(index);
       const ballot = current ? [1, ...current.hash, ...encodeUint(current.logIndex, 8)] : [0];
+      const revocation = this.revocations.get(index);
+      const time = current && url.searchParams.has("with_time") && encodeUint(BALLOT_TIME_MS, 8);
+      const extension = time
+        ? [1, ...time, 0]
+        : revocation
+          ? [
+              0,
+              1,
+              REVOCATION_REASONS.indexOf(revocation.reason),
+              ...encodeUint(revocation.logIndex, 8),
+              ...encodeUint(revocation.timeMs, 8),
+            ]
+          : [];
       return sendStatement(
-        Uint8Array.of(2, STAGES.indexOf(this.stage), 1, ...encodePoint(ELECTION_KEY)),
+        Uint8Array.of(
+          extension.length > 0 ? 4 : 2,
+          STAGES.indexOf(this.stage),
+          1,
+          ...encodePoint(ELECTION_KEY),
+        ),
         encodeUint(index, 4),
-        encodeList([Uint8Array.of(...this.getCredential(index).publicKey, ...ballot)]),
+        encodeList([
+          Uint8Array.of(...this.getCredential(index).publicKey, ...ballot, ...extension),
+        ]),
       );
     }
     const hash = body ? hashLeaf(body) : hex.decode(parameter!);
@@ -162,6 +242,7 @@ export class MockBoard {
   private appendBallot(entry: Uint8Array): string | undefined {
     if (this.stage !== "open") return "polls_closed";
     const { rollIndex, hash } = decodeBallot(entry);
+    if (this.revocations.has(rollIndex)) return "revoked_index";
     const currentHash = this.currentBallots.get(rollIndex)?.hash ?? new Uint8Array(32);
     if (!equalBytes(entry.subarray(REPLACED_HASH_OFFSET, REPLACED_HASH_OFFSET + 32), currentHash))
       return "stale_replaced_hash";
@@ -209,22 +290,45 @@ export class MockBoard {
     ].join("\n");
   }
 
-  private buildStatus(index: number): Status {
+  private listSigners(replicaIndex: number): number[] {
+    const { weakQuorumSize, replicaKeys } = this.election;
+    return Array.from(
+      { length: weakQuorumSize },
+      (_, offset) => (replicaIndex + offset) % replicaKeys.length,
+    ).sort((first, second) => first - second);
+  }
+
+  private buildStatus(): Status {
+    const timeMs = this.stallTimeMs ?? this.getTimeMs();
+    const phase = PHASES[this.stage];
+    const outcome = OUTCOMES[this.stage];
     return {
-      format_version: 1,
-      election_id: hex.encode(this.election.id),
-      phase: PHASES[this.stage],
-      board_time_ms: this.stallTimeMs ?? Date.now(),
+      // As if each millisecond had a tick.
+      log_size: timeMs,
+      phase,
+      board_time_ms: timeMs,
       open_time_ms: BALLOT_TIME_MS,
       close_time_ms: Date.parse(this.election.manifest.closing_time),
-      replica: {
-        index,
-        availability: this.stallTimeMs === undefined ? "ready" : "no_recent_tick",
-        log_size: this.entries.length,
-      },
-      turnout: { voter_count: this.currentBallots.size, history: [] },
-      trustees: [{ node: { role: "mixer", index: 0 }, commitment: "accepted", cascade: "absent" }],
+      cancellation:
+        outcome === "cancelled"
+          ? { time_ms: BALLOT_TIME_MS, reason: CANCELLATION_REASON, log_index: 1 }
+          : undefined,
+      turnout: { voter_count: this.currentBallots.size },
+      trustees:
+        phase === "mixing" || outcome === "certified"
+          ? [{ node: { role: "mixer", index: 0 }, commitment: "accepted", cascade: "absent" }]
+          : [],
       cascade: [],
+      waiting: { nodes: [], since_time_ms: BALLOT_TIME_MS },
+      result: outcome && { outcome, counted_ballot_count: 0, invalid_ballot_count: 0, tally: {} },
+    };
+  }
+
+  private buildReport(): MockReport {
+    return {
+      availability: this.stallTimeMs === undefined ? "ready" : "no_recent_tick",
+      log_size: this.entries.length,
+      history: [],
       waiting: { nodes: [], since_time_ms: BALLOT_TIME_MS, next_step: "" },
       health: { nodes: [], margins: [] },
     };

@@ -3,6 +3,7 @@ import { inspectScreen, readScreen, waitForText } from "../browser/steps";
 import { BALLOT_TIME_MS, MockBoard } from "../mock/board";
 import { PAGE_URL, type SiteTest } from "../mock/site";
 
+const POLL_INTERVAL_MS = 10_000;
 const WATCH_URL = `${PAGE_URL}#page=watch`;
 
 export function registerWatchingTests(testSite: SiteTest): void {
@@ -19,7 +20,7 @@ export function registerWatchingTests(testSite: SiteTest): void {
         /Saved ballots are safe.*As of \d+ Feb 2020, [\d:]+ \S+ \(26 hours ago\)/s,
       );
       board.stage = "closed";
-      await page.clock.fastForward(3000);
+      await page.clock.fastForward(POLL_INTERVAL_MS);
       await waitForText(page, "Counting is interrupted");
       assert.doesNotMatch(await readScreen(page), /Absent/);
     },
@@ -33,7 +34,7 @@ export function registerWatchingTests(testSite: SiteTest): void {
       await waitForText(page, "Polls are open");
       site.network = "losingRequests";
       await page.context().setOffline(true);
-      await page.clock.fastForward(3000);
+      await page.clock.fastForward(POLL_INTERVAL_MS);
       await inspectScreen(page, "watch-offline", "This device is offline");
       assert.doesNotMatch(
         await readScreen(page),
@@ -83,10 +84,18 @@ export function registerWatchingTests(testSite: SiteTest): void {
       board.alterStatus = (status) => ({
         ...status,
         waiting: { ...status.waiting, nodes },
+      });
+      board.alterReport = (report) => ({
+        ...report,
         health: {
           nodes: [
-            { node: nodes[0]!, state: "unreachable" },
-            { node: nodes[1]!, state: "not_ready", alarm: "log.fork" },
+            { node: nodes[0]!, state: "unreachable", since_time_ms: BALLOT_TIME_MS },
+            {
+              node: nodes[1]!,
+              state: "not_ready",
+              since_time_ms: BALLOT_TIME_MS,
+              alarm: "log.fork",
+            },
           ],
           margins: [
             {
@@ -125,7 +134,7 @@ export function registerWatchingTests(testSite: SiteTest): void {
         tally,
       } as const;
       board.alterStatus = (status) => ({ ...status, phase: "finished", result });
-      await page.clock.fastForward(3000);
+      await page.clock.fastForward(POLL_INTERVAL_MS);
       await inspectScreen(page, "watch-close-result", "“No” has the most votes, ahead by 990");
       assert.match(await readScreen(page), /49\.99%.*50\.01%.*Did not take part/s);
     },

@@ -13,6 +13,7 @@ const TONES = {
   counted: "success",
   replaced: "warning",
   notCounted: "warning",
+  cancelled: "warning",
   contradicted: "danger",
 } as const;
 

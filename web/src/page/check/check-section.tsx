@@ -20,6 +20,7 @@ async function readReceipt(board: Board, source: ReceiptSource): Promise<Receipt
     const buffer = await source.slice(0, MAXIMUM_RECEIPT_BYTE_COUNT).arrayBuffer();
     return readReceiptFile(board.election, new Uint8Array(buffer));
   }
+  if (!source.trim()) throw new Problem("check.empty", "tracking");
   const trackingCode = extractLinkedCode(source, "tracking");
   requireValidCode(TRACKING_CODE, trackingCode, "tracking");
   const receipt = await board.findReceipt(trackingCode);
@@ -61,7 +62,7 @@ export function CheckSection({ board, parameters }: SectionProperties) {
     <>
       <Heading>{getText("check.title")}</Heading>
       <p>{getText("check.introduction")}</p>
-      <TaskForm submitLabel="check.submit" onSubmit={runCheck}>
+      <TaskForm submitLabel="check.submit" replicas={board.replicas} onSubmit={runCheck}>
         <Field name="voter" label={getText("voterNumber")} inputMode="numeric" />
         <Field
           name="tracking"
@@ -80,10 +81,8 @@ export function CheckSection({ board, parameters }: SectionProperties) {
           <ActionButton isSecondary label="check.removeFile" onClick={() => enterCode("")} />
         )}
       </TaskForm>
-      <p>
+      <p class="links">
         <a href={buildFragment({ page: "vote" })}>{getText("check.withCodes")}</a>
-      </p>
-      <p>
         <a href={buildFragment({ page: "test" })}>{getText("opening.title")}</a>
       </p>
     </>

@@ -48,7 +48,7 @@ export function OpeningSection({ board, voter, parameters }: SectionProperties) 
 
   if (!result) {
     return (
-      <TaskForm submitLabel="continue" onSubmit={openBallot}>
+      <TaskForm submitLabel="continue" replicas={board.replicas} onSubmit={openBallot}>
         <Heading>{getText("opening.title")}</Heading>
         <Field
           name="opening"

@@ -1,9 +1,11 @@
 import { type ComponentChildren, createContext } from "preact";
 import { useContext, useEffect, useRef } from "preact/hooks";
+import type { ReplicaPool } from "../../client/replicas";
 import type { Problem } from "../problem";
 import { getText, type MessageKey } from "../text";
 import { Notice } from "./layout";
 import { useTask } from "./use-task";
+import { WaitText } from "./wait-text";
 
 const FormProblem = createContext<Problem | undefined>(undefined);
 
@@ -23,30 +25,40 @@ export function ProblemNotice({ problem }: { problem: Problem }) {
 
 interface FormProperties {
   submitLabel: MessageKey;
+  /** The servers that a submission waits for. */
+  replicas?: ReplicaPool;
   onSubmit(data: FormData): Promise<void> | void;
   children: ComponentChildren;
 }
 
 /** A form that tracks its own submission. */
 export function TaskForm({ onSubmit, ...properties }: FormProperties) {
-  const { runTask, ...task } = useTask();
+  const { runTask, clearProblem, ...task } = useTask();
   return (
-    <Form {...properties} {...task} onSubmit={(data) => runTask(async () => onSubmit(data))} />
+    <Form
+      {...properties}
+      {...task}
+      onInput={clearProblem}
+      onSubmit={(data) => runTask(async () => onSubmit(data))}
+    />
   );
 }
 
 /** Allows one submission at a time, and shows its problem beside the field that it names. */
 export function Form({
   submitLabel,
+  replicas,
   onSubmit,
+  onInput,
   children,
   isRunning = false,
   problem,
-}: FormProperties & { isRunning?: boolean; problem?: Problem }) {
+}: FormProperties & { isRunning?: boolean; problem?: Problem; onInput?(): void }) {
   return (
     <form
       autocomplete="off"
       noValidate
+      onInput={onInput}
       onSubmit={(event) => {
         event.preventDefault();
         if (!isRunning) void onSubmit(new FormData(event.currentTarget));
@@ -58,7 +70,7 @@ export function Form({
         <button aria-disabled={isRunning}>{getText(submitLabel)}</button>
       </div>
       <p role="status" class="hint">
-        {isRunning && getText("loading")}
+        {isRunning && <WaitText replicas={replicas} />}
       </p>
     </form>
   );

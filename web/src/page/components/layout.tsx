@@ -1,6 +1,7 @@
 import type { ComponentChildren } from "preact";
 import { useLayoutEffect, useRef, useState } from "preact/hooks";
-import { getText, type MessageKey } from "../text";
+import type { Status } from "../../client/status";
+import { formatDateTime, getText, type MessageKey } from "../text";
 import { blockRepeatedTap } from "./repeated-tap";
 
 export type Tone = "neutral" | "info" | "success" | "warning" | "danger";
@@ -63,6 +64,19 @@ export function Notice({
       {title && <strong>{getText(title)}</strong>}
       <p>{children}</p>
     </div>
+  );
+}
+
+export function CancellationNotice({
+  cancellation,
+}: {
+  cancellation: NonNullable<Status["cancellation"]>;
+}) {
+  return (
+    <Notice tone="danger" title="cancelled.title">
+      {getText("cancelled.text", { time: formatDateTime(cancellation.time_ms) })}{" "}
+      <bdi dir="auto">{cancellation.reason}</bdi>
+    </Notice>
   );
 }
 

@@ -3,7 +3,7 @@ import { encode } from "uqr";
 import { hex } from "../../protocol/encoding";
 import type { Election } from "../../protocol/manifest";
 import { buildFragment, isLocalCopy } from "../location";
-import { getText } from "../text";
+import { getLanguage, getText } from "../text";
 
 const TARGETS = {
   tracking: { page: "check", name: "trackingCode" },
@@ -24,7 +24,12 @@ export function QrCode({
   code: string;
 }) {
   const { page, name } = TARGETS[type];
-  const fragment = buildFragment({ election: hex.encode(election.id), page, [type]: code });
+  const fragment = buildFragment({
+    election: hex.encode(election.id),
+    page,
+    [type]: code,
+    lang: getLanguage(),
+  });
   const text = isLocalCopy() ? code : location.origin + location.pathname + fragment;
   const { data, size } = useMemo(() => encode(text, { border: 4 }), [text]);
   const path = data

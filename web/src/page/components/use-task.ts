@@ -15,5 +15,6 @@ export function useTask() {
       setState({ isRunning: false, problem: convertToProblem(error) });
     }
   }
-  return { ...state, runTask };
+  const clearProblem = () => state.problem && setState({ isRunning: false });
+  return { ...state, runTask, clearProblem };
 }

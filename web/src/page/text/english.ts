@@ -52,6 +52,7 @@ export const ENGLISH = {
   "code.hint": "{count} letters and digits",
   "code.length": "This code has {actual} characters. It should have {expected}.",
   "code.typo": "This code has a typing error. Compare it with the original.",
+  "code.repeated": "You have entered the same code twice. Each letter has its own code.",
   notOnRoll:
     "This voter number with these codes is not on the roll. The codes have no typing error, so check the number. If you were sent a new letter, use its codes. Otherwise contact the election office.",
   pollsNotOpen: "Polls are not open yet",
@@ -118,6 +119,8 @@ export const ENGLISH = {
     "Another ballot with your codes was saved in the meantime. Start again if you want to replace it.",
   "refused.other":
     "The servers refused it ({code}). If this happens again, contact the election office.",
+  "refused.revoked":
+    "The election office has revoked these codes. Start again to see when and why.",
   restart: "Start again",
   "receipt.title": "Your ballot is saved",
   "receipt.signatures":
@@ -173,6 +176,9 @@ export const ENGLISH = {
   "check.damagedFile":
     "This receipt is incomplete or has been changed. Use the original file, or enter the tracking code.",
   "check.otherElection": "This receipt belongs to another election.",
+  "check.empty": "Enter the tracking code, or choose the receipt file.",
+  "check.cancelled": "Saved, but the election was cancelled",
+  "check.cancelled.text": "No ballot is decrypted or counted. “Watch the count” shows the reason.",
   "phase.key_ceremony": "Keys are being created",
   "phase.awaiting_opening": "Waiting for polls to open",
   "phase.voting": "Polls are open",
@@ -181,6 +187,8 @@ export const ENGLISH = {
   "phase.finished": "The count is complete",
   "phase.suspended": "Voting is suspended",
   "phase.embargoed": "Waiting for the publication time",
+  "phase.starting": "The election is being set up",
+  "phase.noResult": "No result",
   "step.setup": "Set-up",
   "step.voting": "Voting",
   "step.mixing": "Shuffle",
@@ -189,14 +197,16 @@ export const ENGLISH = {
   "watch.updated": "As of {time}. This is what the servers report; an audit proves it.",
   "watch.pause": "Pause updates",
   "watch.resume": "Resume updates",
-  "watch.stale":
-    "This device has received too few matching answers so far. This page keeps asking.",
+  "watch.stale": "Too few servers have signed a status so far. This page keeps asking.",
   "watch.waiting": "Waiting for {names} since {time}.",
   "watch.paused": "Updates are paused",
   "watch.paused.text": "What you see below may be out of date.",
   "watch.disconnected": "No connection",
   "watch.unconfirmed": "The status is not confirmed",
   "watch.others": "{names} and {count} more",
+  "watch.outdated": "The status is out of date",
+  "watch.outdated.text":
+    "No recent status has arrived. The election’s service may be interrupted; saved ballots are safe. This page keeps asking.",
   "next.title": "What happens next",
   "next.key_ceremony":
     "The servers and mixers create the election key together, so that none of them can decrypt alone. Polls open on {opening}.",
@@ -210,10 +220,13 @@ export const ENGLISH = {
   "next.suspended":
     "An outage near the closing time has suspended voting. Saved ballots are safe. Polls will either reopen or close: look again in a few minutes.",
   "next.embargoed":
-    "All shuffles are verified. The ballots stay encrypted until the time that the election office has set for the result.",
+    "All shuffles are verified. The ballots stay encrypted until the embargo on the result ends.",
+  "next.embargo": "No ballot is decrypted before {time}.",
   "turnout.title": "Turnout",
   "turnout.count": "{count} of {total} voters",
   "turnout.chart": "Turnout over time: from 0 on {start} to {count} on {end}",
+  "turnout.changes":
+    "Codes replaced: {reissued}. Revoked for a vote on paper: {paper}. Revoked as not entitled: {ineligible}.",
   "cascade.title": "Shuffling",
   "cascade.text":
     "After the close, each mixer in turn shuffles all ballots and proves that it changed none. One honest mixer is enough to keep votes secret.",
@@ -233,15 +246,25 @@ export const ENGLISH = {
   "cascade.progress": "Verified shuffles: {count} of {total} mixers.",
   "cascade.invalidShuffle": "The servers rejected the proof of its shuffle, which is not used.",
   "cascade.missed": "Did not take part",
+  "cascade.replicas":
+    "Because a mixer was left out, servers shuffle too, so that leaving it out cannot weaken secrecy.",
   "result.summary": "Ballots counted: {count}. Of those, invalid: {invalid}.",
   "result.certified": "Certified on {time}. Percentages exclude blank answers.",
   "result.leader": "“{choice}” has the most votes, ahead by {margin}.",
   "result.tie": "No answer is ahead: there is a tie.",
-  "result.download": "Download the result",
+  "result.download": "Download a summary",
+  "result.minimum": "A count needs at least {count} ballots.",
+  "result.summaryOnly":
+    "The summary holds only these totals. The election office publishes the full result file, which an audit can check.",
   "audit.title": "Audit it yourself",
-  "audit.text":
-    "After the count, anyone can download the public record, verify every proof and recompute the result with the open-source mixvote program:",
+  "audit.text": "After the count, anyone can verify every proof and recompute the result.",
   "audit.copy": "Copy the command",
+  "audit.program":
+    "Get the open-source program mixvote, and the election id, from the election office or from one of the operators above that you trust.",
+  "audit.record":
+    "Run the command below. It downloads the public record, which can take many gigabytes. One working server is enough.",
+  "audit.success":
+    "If all is well, it prints “The election is verified”, and the same totals as this page.",
   idle: "Are you still there? To protect your vote, your codes and answers will be cleared in two minutes.",
   "current.saved": "Your current ballot has the fingerprint below.",
   "current.savedAt": "Your current ballot was saved on {time}.",
@@ -254,6 +277,8 @@ export const ENGLISH = {
     "Voting is suspended after an outage, and may reopen. Keep your codes and try again in a few minutes.",
   "noBallot.closed":
     "Polls have closed, and nobody has voted in your name. If you have a receipt, check it under “Check receipt”.",
+  "noBallot.cancelled":
+    "No ballot is saved for your codes, and none can be cast. “Watch the count” shows the reason.",
   "stopped.title": "Sending stopped, but this ballot may still count",
   "stopped.text": "It may have reached the servers already. Stopping does not withdraw it.",
   "banner.sending": "Your ballot is not saved yet. This page keeps sending it.",
@@ -295,6 +320,9 @@ export const ENGLISH = {
   "health.working": "Those that are working",
   "health.roles":
     "Servers, also called replicas, keep the public record of encrypted ballots. Mixers shuffle the ballots so that none can be traced to its voter.",
+  "health.failure": "According to {source}, not working since {time}: {names}.",
+  "health.safe": "Saved ballots are safe.",
+  "health.blocked": "The count cannot finish until enough of them return. Saved ballots are safe.",
   "threshold.voting": "Saving ballots",
   "threshold.ceremony": "Creating the key",
   "threshold.shuffle": "Shuffling",
@@ -303,4 +331,19 @@ export const ENGLISH = {
   "node.not_ready": "Not ready",
   "node.unreachable": "No answer",
   "node.other_election": "Wrong election",
+  "wait.busy": "The servers are very busy. Keep this page open: it keeps trying.",
+  "wait.next": "Next attempt in {seconds} s.",
+  "cancelled.title": "The election was cancelled",
+  "cancelled.text":
+    "No ballot is decrypted or counted. The servers’ operators recorded this on {time}, with the reason:",
+  "revoked.title": "These codes were revoked",
+  "revoked.paper":
+    "On {time}, the election office recorded that you vote on paper. You cannot vote online, and no ballot is saved for you.",
+  "revoked.ineligible":
+    "On {time}, the election office recorded that you are not entitled to vote. No ballot is saved for you.",
+  "revoked.receipt":
+    "If this is wrong, contact the election office now, and keep the receipt of the revocation. {count} of the {total} servers signed it.",
+  "operators.title": "Who runs this election",
+  "operators.replicas": "Servers",
+  "operators.mixers": "Mixers",
 };

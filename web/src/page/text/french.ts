@@ -55,6 +55,7 @@ export const FRENCH: typeof ENGLISH = {
   "code.hint": "{count} lettres et chiffres",
   "code.length": "Ce code compte {actual} caractères au lieu de {expected}.",
   "code.typo": "Ce code contient une faute de frappe. Comparez-le à l’original.",
+  "code.repeated": "Vous avez saisi deux fois le même code. Chaque lettre a son propre code.",
   notOnRoll:
     "Ce numéro associé à ces codes ne figure pas sur la liste électorale. Les codes sont sans faute de frappe : vérifiez le numéro. Si vous avez reçu une nouvelle lettre, utilisez ses codes. Sinon, contactez le bureau électoral.",
   pollsNotOpen: "Le vote n’est pas encore ouvert",
@@ -119,6 +120,8 @@ export const FRENCH: typeof ENGLISH = {
     "Un autre bulletin a été enregistré entre-temps avec vos codes. Recommencez si vous voulez le remplacer.",
   "refused.other":
     "Les serveurs l’ont refusé ({code}). Si cela se reproduit, contactez le bureau électoral.",
+  "refused.revoked":
+    "Le bureau électoral a révoqué ces codes. Recommencez pour voir quand et pourquoi.",
   restart: "Recommencer",
   "receipt.title": "Votre bulletin est enregistré",
   "receipt.signatures": "{count} des {total} serveurs ont signé le reçu de ce bulletin précis.",
@@ -177,6 +180,10 @@ export const FRENCH: typeof ENGLISH = {
   "check.damagedFile":
     "Ce reçu est incomplet ou a été modifié. Utilisez le fichier d’origine ou le code de suivi.",
   "check.otherElection": "Ce reçu appartient à un autre scrutin.",
+  "check.empty": "Saisissez le code de suivi ou choisissez le fichier du reçu.",
+  "check.cancelled": "Enregistré, mais le scrutin a été annulé",
+  "check.cancelled.text":
+    "Aucun bulletin n’est déchiffré ni compté. La page du dépouillement en indique le motif.",
   "phase.key_ceremony": "Création des clés",
   "phase.awaiting_opening": "En attente de l’ouverture",
   "phase.voting": "Le vote est ouvert",
@@ -185,6 +192,8 @@ export const FRENCH: typeof ENGLISH = {
   "phase.finished": "Le dépouillement est terminé",
   "phase.suspended": "Le vote est suspendu",
   "phase.embargoed": "En attente de l’heure de publication",
+  "phase.starting": "Le scrutin est en préparation",
+  "phase.noResult": "Pas de résultat",
   "step.setup": "Clés",
   "step.voting": "Vote",
   "step.mixing": "Mélange",
@@ -195,13 +204,16 @@ export const FRENCH: typeof ENGLISH = {
   "watch.pause": "Suspendre l’actualisation",
   "watch.resume": "Reprendre l’actualisation",
   "watch.stale":
-    "Cet appareil a reçu trop peu de réponses concordantes. Cette page continue d’interroger les serveurs.",
+    "Trop peu de serveurs ont signé un état pour l’instant. Cette page continue de demander.",
   "watch.waiting": "En attente de {names} depuis {time}.",
   "watch.paused": "Actualisation suspendue",
   "watch.paused.text": "Les données ci-dessous peuvent être dépassées.",
   "watch.disconnected": "Pas de connexion",
   "watch.unconfirmed": "L’état n’est pas confirmé",
   "watch.others": "{names} et {count} de plus",
+  "watch.outdated": "L’état n’est pas à jour",
+  "watch.outdated.text":
+    "Aucun état récent n’est arrivé. Le service est peut-être interrompu ; les bulletins enregistrés sont en sécurité. Cette page continue de demander.",
   "next.title": "Prochaine étape",
   "next.key_ceremony":
     "Serveurs et mélangeurs créent la clé ensemble, afin qu’aucun ne puisse déchiffrer seul. Le vote ouvre le {opening}.",
@@ -215,10 +227,13 @@ export const FRENCH: typeof ENGLISH = {
   "next.suspended":
     "Une panne proche de la clôture a suspendu le vote. Les bulletins enregistrés sont en sécurité. Le vote sera rouvert ou clos : revenez dans quelques minutes.",
   "next.embargoed":
-    "Tous les mélanges sont vérifiés. Les bulletins restent chiffrés jusqu’à l’heure fixée par le bureau électoral pour le résultat.",
+    "Tous les mélanges sont vérifiés. Les bulletins restent chiffrés jusqu’à la fin de l’embargo sur le résultat.",
+  "next.embargo": "Aucun bulletin n’est déchiffré avant le {time}.",
   "turnout.title": "Participation",
   "turnout.count": "{count} électeurs sur {total}",
   "turnout.chart": "Évolution de la participation : de 0 le {start} à {count} le {end}",
+  "turnout.changes":
+    "Codes remplacés : {reissued}. Révoqués pour un vote sur papier : {paper}. Révoqués faute de droit de vote : {ineligible}.",
   "cascade.title": "Mélange",
   "cascade.text":
     "Après la clôture, chaque mélangeur brasse à son tour tous les bulletins et prouve qu’il n’en a modifié aucun. Un seul mélangeur honnête suffit au secret du vote.",
@@ -239,15 +254,26 @@ export const FRENCH: typeof ENGLISH = {
   "cascade.invalidShuffle":
     "Les serveurs ont rejeté la preuve de son mélange, qui n’est pas utilisé.",
   "cascade.missed": "N’a pas participé",
+  "cascade.replicas":
+    "Comme un mélangeur a été omis, des serveurs mélangent aussi, pour que cette omission n’affaiblisse pas le secret.",
   "result.summary": "Bulletins comptés : {count}. Dont nuls : {invalid}.",
   "result.certified": "Certifié le {time}. Les pourcentages excluent les votes blancs.",
   "result.leader": "« {choice} » arrive en tête avec {margin} voix d’avance.",
   "result.tie": "Aucune réponse n’arrive en tête : il y a égalité.",
-  "result.download": "Télécharger le résultat",
+  "result.download": "Télécharger un résumé",
+  "result.minimum": "Un dépouillement exige au moins {count} bulletins.",
+  "result.summaryOnly":
+    "Le résumé ne contient que ces totaux. Le bureau électoral publie le fichier complet du résultat, qu’un audit peut vérifier.",
   "audit.title": "Auditer vous-même",
   "audit.text":
-    "Après le dépouillement, chacun peut télécharger le registre public, vérifier chaque preuve et recalculer le résultat avec le logiciel libre mixvote :",
+    "Après le dépouillement, chacun peut vérifier toutes les preuves et recalculer le résultat.",
   "audit.copy": "Copier la commande",
+  "audit.program":
+    "Procurez-vous le logiciel libre mixvote et l’identifiant du scrutin auprès du bureau électoral ou de l’un des opérateurs ci-dessus en qui vous avez confiance.",
+  "audit.record":
+    "Lancez la commande ci-dessous. Elle télécharge le registre public, qui peut occuper plusieurs gigaoctets. Un seul serveur en marche suffit.",
+  "audit.success":
+    "Si tout est correct, elle affiche « The election is verified » et les mêmes totaux que cette page.",
   idle: "Êtes-vous toujours là ? Pour protéger votre vote, vos codes et réponses seront effacés dans deux minutes.",
   "current.saved": "Votre bulletin actuel porte l’empreinte ci-dessous.",
   "current.savedAt": "Votre bulletin actuel a été enregistré le {time}.",
@@ -260,6 +286,8 @@ export const FRENCH: typeof ENGLISH = {
     "Le vote est suspendu après une panne et peut rouvrir. Conservez vos codes et réessayez dans quelques minutes.",
   "noBallot.closed":
     "Le vote est clos et personne n’a voté en votre nom. Si vous avez un reçu, contrôlez-le sous « Vérifier un reçu ».",
+  "noBallot.cancelled":
+    "Aucun bulletin n’est enregistré pour vos codes, et il n’est plus possible de voter. La page du dépouillement en indique le motif.",
   "stopped.title": "Envoi arrêté, mais ce bulletin peut encore compter",
   "stopped.text": "Il a peut-être déjà atteint les serveurs. Arrêter l’envoi ne le retire pas.",
   "banner.sending": "Votre bulletin n’est pas encore enregistré. Cette page continue de l’envoyer.",
@@ -301,6 +329,10 @@ export const FRENCH: typeof ENGLISH = {
   "health.working": "Ceux qui fonctionnent",
   "health.roles":
     "Les serveurs, ou répliques, tiennent le registre public des bulletins chiffrés. Les mélangeurs brassent les bulletins pour qu’aucun ne puisse être relié à son auteur.",
+  "health.failure": "Selon {source}, hors service depuis le {time} : {names}.",
+  "health.safe": "Les bulletins enregistrés sont en sécurité.",
+  "health.blocked":
+    "Le dépouillement ne peut pas se terminer avant le retour d’un nombre suffisant d’entre eux. Les bulletins enregistrés sont en sécurité.",
   "threshold.voting": "Enregistrer les bulletins",
   "threshold.ceremony": "Créer la clé",
   "threshold.shuffle": "Mélanger",
@@ -309,4 +341,20 @@ export const FRENCH: typeof ENGLISH = {
   "node.not_ready": "Pas prêt",
   "node.unreachable": "Sans réponse",
   "node.other_election": "Autre scrutin",
+  "wait.busy":
+    "Les serveurs sont très sollicités. Gardez cette page ouverte : elle continue d’essayer.",
+  "wait.next": "Prochain essai dans {seconds} s.",
+  "cancelled.title": "Le scrutin a été annulé",
+  "cancelled.text":
+    "Aucun bulletin n’est déchiffré ni compté. Les opérateurs des serveurs l’ont consigné le {time}, avec ce motif :",
+  "revoked.title": "Ces codes ont été révoqués",
+  "revoked.paper":
+    "Le {time}, le bureau électoral a consigné que vous votez sur papier. Vous ne pouvez pas voter en ligne, et aucun bulletin n’est enregistré pour vous.",
+  "revoked.ineligible":
+    "Le {time}, le bureau électoral a consigné que vous n’avez pas le droit de vote. Aucun bulletin n’est enregistré pour vous.",
+  "revoked.receipt":
+    "Si c’est une erreur, contactez sans attendre le bureau électoral et conservez le reçu de la révocation. {count} des {total} serveurs l’ont signé.",
+  "operators.title": "Qui fait fonctionner ce scrutin",
+  "operators.replicas": "Serveurs",
+  "operators.mixers": "Mélangeurs",
 };

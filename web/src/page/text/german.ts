@@ -55,6 +55,8 @@ export const GERMAN: typeof ENGLISH = {
   "code.hint": "{count} Buchstaben und Ziffern",
   "code.length": "Dieser Code hat {actual} Zeichen statt {expected}.",
   "code.typo": "Dieser Code enthält einen Tippfehler. Vergleichen Sie ihn mit dem Original.",
+  "code.repeated":
+    "Sie haben denselben Code zweimal eingegeben. Jeder Brief hat einen eigenen Code.",
   notOnRoll:
     "Diese Nummer steht mit diesen Codes nicht im Stimmregister. Die Codes enthalten keinen Tippfehler; prüfen Sie die Nummer. Falls Sie einen neuen Brief erhalten haben, gelten dessen Codes. Wenden Sie sich sonst an das Wahlamt.",
   pollsNotOpen: "Die Abstimmung hat noch nicht begonnen",
@@ -120,6 +122,8 @@ export const GERMAN: typeof ENGLISH = {
     "Inzwischen wurde mit Ihren Codes eine andere Stimme gespeichert. Beginnen Sie neu, wenn Sie sie ersetzen möchten.",
   "refused.other":
     "Die Server haben sie abgelehnt ({code}). Wenden Sie sich an das Wahlamt, falls das erneut geschieht.",
+  "refused.revoked":
+    "Das Wahlamt hat diese Codes gesperrt. Beginnen Sie neu, um Zeitpunkt und Grund zu sehen.",
   restart: "Neu beginnen",
   "receipt.title": "Ihre Stimme ist gespeichert",
   "receipt.signatures":
@@ -179,6 +183,10 @@ export const GERMAN: typeof ENGLISH = {
   "check.damagedFile":
     "Dieser Beleg ist unvollständig oder wurde verändert. Verwenden Sie die Originaldatei oder den Prüfcode.",
   "check.otherElection": "Dieser Beleg gehört zu einer anderen Abstimmung.",
+  "check.empty": "Geben Sie den Prüfcode ein oder wählen Sie die Belegdatei.",
+  "check.cancelled": "Gespeichert, aber die Abstimmung wurde abgebrochen",
+  "check.cancelled.text":
+    "Keine Stimme wird entschlüsselt oder gezählt. Die Seite zur Auszählung nennt den Grund.",
   "phase.key_ceremony": "Schlüssel werden erzeugt",
   "phase.awaiting_opening": "Warten auf den Beginn",
   "phase.voting": "Die Abstimmung läuft",
@@ -187,6 +195,8 @@ export const GERMAN: typeof ENGLISH = {
   "phase.finished": "Die Auszählung ist beendet",
   "phase.suspended": "Die Abstimmung ist ausgesetzt",
   "phase.embargoed": "Warten auf den Zeitpunkt der Veröffentlichung",
+  "phase.starting": "Die Abstimmung wird eingerichtet",
+  "phase.noResult": "Kein Ergebnis",
   "step.setup": "Aufbau",
   "step.voting": "Abgabe",
   "step.mixing": "Mischen",
@@ -196,13 +206,16 @@ export const GERMAN: typeof ENGLISH = {
   "watch.pause": "Aktualisierung anhalten",
   "watch.resume": "Aktualisierung fortsetzen",
   "watch.stale":
-    "Dieses Gerät hat bisher zu wenige übereinstimmende Antworten erhalten. Diese Seite fragt weiter an.",
+    "Bisher haben zu wenige Server einen Stand signiert. Diese Seite fragt weiter nach.",
   "watch.waiting": "Warten auf {names} seit {time}.",
   "watch.paused": "Aktualisierung angehalten",
   "watch.paused.text": "Die Angaben unten können veraltet sein.",
   "watch.disconnected": "Keine Verbindung",
   "watch.unconfirmed": "Der Stand ist nicht bestätigt",
   "watch.others": "{names} und {count} weitere",
+  "watch.outdated": "Der Stand ist veraltet",
+  "watch.outdated.text":
+    "Es ist kein aktueller Stand eingetroffen. Der Dienst ist möglicherweise unterbrochen; gespeicherte Stimmen sind sicher. Diese Seite fragt weiter nach.",
   "next.title": "Wie es weitergeht",
   "next.key_ceremony":
     "Server und Mischer erzeugen den Schlüssel gemeinsam, damit keiner allein entschlüsseln kann. Die Abstimmung beginnt am {opening}.",
@@ -216,10 +229,13 @@ export const GERMAN: typeof ENGLISH = {
   "next.suspended":
     "Wegen eines Ausfalls kurz vor dem Ende ist die Abstimmung ausgesetzt. Gespeicherte Stimmen sind sicher. Sie wird entweder fortgesetzt oder beendet: Sehen Sie in einigen Minuten wieder nach.",
   "next.embargoed":
-    "Alle Mischungen sind geprüft. Die Stimmen bleiben bis zu dem Zeitpunkt verschlüsselt, den das Wahlamt für das Ergebnis festgelegt hat.",
+    "Alle Mischungen sind geprüft. Die Stimmen bleiben verschlüsselt, bis die Sperrfrist für das Ergebnis endet.",
+  "next.embargo": "Vor dem {time} wird keine Stimme entschlüsselt.",
   "turnout.title": "Beteiligung",
   "turnout.count": "{count} von {total} Stimmberechtigten",
   "turnout.chart": "Beteiligung im Verlauf: von 0 am {start} auf {count} am {end}",
+  "turnout.changes":
+    "Ersetzte Codes: {reissued}. Gesperrt für die Stimmabgabe auf Papier: {paper}. Gesperrt mangels Stimmrecht: {ineligible}.",
   "cascade.title": "Mischen",
   "cascade.text":
     "Nach dem Ende mischt jeder Mischer der Reihe nach alle Stimmen und beweist, dass er keine verändert hat. Ein ehrlicher Mischer genügt für das Stimmgeheimnis.",
@@ -240,15 +256,25 @@ export const GERMAN: typeof ENGLISH = {
   "cascade.invalidShuffle":
     "Die Server haben den Beweis seiner Mischung abgelehnt; sie wird nicht verwendet.",
   "cascade.missed": "Nicht teilgenommen",
+  "cascade.replicas":
+    "Weil ein Mischer ausgelassen wurde, mischen auch Server, damit das Auslassen das Stimmgeheimnis nicht schwächt.",
   "result.summary": "Gezählte Stimmen: {count}. Davon ungültig: {invalid}.",
   "result.certified": "Bestätigt am {time}. Die Prozentwerte enthalten keine leeren Antworten.",
   "result.leader": "„{choice}“ hat die meisten Stimmen; Vorsprung: {margin}.",
   "result.tie": "Keine Antwort liegt vorn: Es herrscht Gleichstand.",
-  "result.download": "Ergebnis herunterladen",
+  "result.download": "Zusammenfassung herunterladen",
+  "result.minimum": "Eine Auszählung braucht mindestens {count} Stimmen.",
+  "result.summaryOnly":
+    "Die Zusammenfassung enthält nur diese Summen. Das Wahlamt veröffentlicht die vollständige Ergebnisdatei, die ein Audit prüfen kann.",
   "audit.title": "Selbst nachprüfen",
-  "audit.text":
-    "Nach der Auszählung können alle mit dem quelloffenen Programm mixvote das öffentliche Verzeichnis laden, jeden Beweis prüfen und das Ergebnis nachrechnen:",
+  "audit.text": "Nach der Auszählung können alle jeden Beweis prüfen und das Ergebnis nachrechnen.",
   "audit.copy": "Befehl kopieren",
+  "audit.program":
+    "Beziehen Sie das quelloffene Programm mixvote und die Kennung der Abstimmung vom Wahlamt oder von einem der oben genannten Betreiber, dem Sie vertrauen.",
+  "audit.record":
+    "Führen Sie den folgenden Befehl aus. Er lädt das öffentliche Verzeichnis herunter, das viele Gigabyte umfassen kann. Ein laufender Server genügt.",
+  "audit.success":
+    "Stimmt alles, meldet er „The election is verified“ und dieselben Summen wie diese Seite.",
   idle: "Sind Sie noch da? Zum Schutz Ihrer Stimme werden Ihre Codes und Antworten in zwei Minuten gelöscht.",
   "current.saved": "Ihre aktuelle Stimme hat den unten stehenden Fingerabdruck.",
   "current.savedAt": "Ihre aktuelle Stimme wurde am {time} gespeichert.",
@@ -261,6 +287,8 @@ export const GERMAN: typeof ENGLISH = {
     "Die Abstimmung ist nach einem Ausfall ausgesetzt und wird möglicherweise fortgesetzt. Bewahren Sie Ihre Codes auf und versuchen Sie es in einigen Minuten erneut.",
   "noBallot.closed":
     "Die Abstimmung ist beendet, und niemand hat in Ihrem Namen abgestimmt. Falls Sie einen Beleg haben, prüfen Sie ihn unter „Beleg prüfen“.",
+  "noBallot.cancelled":
+    "Für Ihre Codes ist keine Stimme gespeichert, und es kann keine mehr abgegeben werden. Die Seite zur Auszählung nennt den Grund.",
   "stopped.title": "Senden beendet, die Stimme kann aber noch zählen",
   "stopped.text": "Sie kann die Server bereits erreicht haben und ist nicht zurückgezogen.",
   "banner.sending": "Ihre Stimme ist noch nicht gespeichert. Diese Seite sendet sie weiter.",
@@ -304,6 +332,10 @@ export const GERMAN: typeof ENGLISH = {
   "health.working": "In Betrieb",
   "health.roles":
     "Server, auch Replikate genannt, führen das öffentliche Verzeichnis der verschlüsselten Stimmen. Mischer mischen die Stimmen, damit sich keine zurückverfolgen lässt.",
+  "health.failure": "Laut {source} seit {time} nicht in Betrieb: {names}.",
+  "health.safe": "Gespeicherte Stimmen sind sicher.",
+  "health.blocked":
+    "Die Auszählung kann erst enden, wenn genügend von ihnen zurück sind. Gespeicherte Stimmen sind sicher.",
   "threshold.voting": "Stimmen speichern",
   "threshold.ceremony": "Schlüssel erzeugen",
   "threshold.shuffle": "Mischen",
@@ -312,4 +344,20 @@ export const GERMAN: typeof ENGLISH = {
   "node.not_ready": "Nicht bereit",
   "node.unreachable": "Keine Antwort",
   "node.other_election": "Falsche Abstimmung",
+  "wait.busy":
+    "Die Server sind stark ausgelastet. Lassen Sie diese Seite offen: Sie versucht es weiter.",
+  "wait.next": "Nächster Versuch in {seconds} s.",
+  "cancelled.title": "Die Abstimmung wurde abgebrochen",
+  "cancelled.text":
+    "Keine Stimme wird entschlüsselt oder gezählt. Die Betreiber der Server haben dies am {time} festgehalten, mit der Begründung:",
+  "revoked.title": "Diese Codes wurden gesperrt",
+  "revoked.paper":
+    "Am {time} hat das Wahlamt festgehalten, dass Sie auf Papier abstimmen. Sie können nicht online abstimmen, und für Sie ist keine Stimme gespeichert.",
+  "revoked.ineligible":
+    "Am {time} hat das Wahlamt festgehalten, dass Sie nicht stimmberechtigt sind. Für Sie ist keine Stimme gespeichert.",
+  "revoked.receipt":
+    "Falls das nicht stimmt, wenden Sie sich sofort an das Wahlamt und bewahren Sie den Beleg der Sperrung auf. {count} der {total} Server haben ihn signiert.",
+  "operators.title": "Wer diese Abstimmung betreibt",
+  "operators.replicas": "Server",
+  "operators.mixers": "Mischer",
 };

@@ -94,8 +94,12 @@ export function formatPercentage(ratio: number, digitCount = 1): string {
   return ratio.toLocaleString(locale, { style: "percent", minimumFractionDigits: digitCount });
 }
 
-export function formatTime(timeMs: number): string {
-  return new Date(timeMs).toLocaleTimeString(locale);
+/** Adds the date unless it is that of `referenceTimeMs`. */
+export function formatTime(timeMs: number, referenceTimeMs: number): string {
+  const date = new Date(timeMs);
+  return date.toDateString() === new Date(referenceTimeMs).toDateString()
+    ? date.toLocaleTimeString(locale)
+    : formatDateTime(timeMs, true);
 }
 
 export function formatDateTime(timeMs: number, hasSeconds = false): string {

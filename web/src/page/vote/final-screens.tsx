@@ -1,7 +1,7 @@
 /** The screens that end a session without a receipt. */
 import { computeFingerprint } from "../../protocol/challenge";
-import { ActionButton, CodeValue, Outcome } from "../components/layout";
-import { getText, type MessageKey } from "../text";
+import { ActionButton, CodeValue, DownloadButton, Outcome } from "../components/layout";
+import { formatDateTime, getText, type MessageKey } from "../text";
 import type { DispatchEvent } from "../voter/use-voter";
 import type { ScreenProperties } from "./screen";
 
@@ -10,6 +10,7 @@ const MESSAGES_BY_REFUSAL_CODE: Record<string, MessageKey> = {
   polls_closed: "pollsClosed",
   already_voted: "alreadyVoted",
   revoked_credential: "notOnRoll",
+  revoked_index: "refused.revoked",
 };
 
 export function FinishButton({
@@ -27,6 +28,15 @@ export function FinishButton({
 }
 
 export function NoBallotScreen({ step: { stage }, dispatchEvent }: ScreenProperties<"noBallot">) {
+  if (stage === "cancelled")
+    return (
+      <>
+        <Outcome tone="warning" title="cancelled.title">
+          <p>{getText("noBallot.cancelled")}</p>
+        </Outcome>
+        <FinishButton dispatchEvent={dispatchEvent} />
+      </>
+    );
   const isAhead = stage === "notOpen" || stage === "suspended";
   return (
     <>
@@ -36,6 +46,35 @@ export function NoBallotScreen({ step: { stage }, dispatchEvent }: ScreenPropert
       >
         <p>{getText(isAhead ? `noBallot.${stage}` : "noBallot.closed")}</p>
       </Outcome>
+      <FinishButton dispatchEvent={dispatchEvent} />
+    </>
+  );
+}
+
+export function RevocationScreen({ board, step, dispatchEvent }: ScreenProperties<"revoked">) {
+  const { revocation, receipt } = step;
+  return (
+    <>
+      <Outcome tone="warning" title="revoked.title">
+        <p>
+          {getText(`revoked.${revocation.reason}`, {
+            time: formatDateTime(revocation.timeMs, true),
+          })}
+        </p>
+      </Outcome>
+      <p>
+        {getText("revoked.receipt", {
+          count: receipt.checkpoint.signatures.length,
+          total: board.election.replicaKeys.length,
+        })}
+      </p>
+      <div class="actions">
+        <DownloadButton
+          label="receipt.download"
+          fileName={`revocation-${receipt.logIndex}.txt`}
+          content={receipt.text}
+        />
+      </div>
       <FinishButton dispatchEvent={dispatchEvent} />
     </>
   );

@@ -1,42 +1,49 @@
-import { useEffect, useState } from "preact/hooks";
-import type { Board } from "../../client/board";
-import { fetchSchedule, type StatusView } from "../../client/status-watcher";
-import { Notice } from "../components/layout";
+import { hasClosed } from "../../client/status";
+import type { StatusView } from "../../client/status-watcher";
+import { CancellationNotice, Notice } from "../components/layout";
 import { formatDateTime, getText } from "../text";
 
-/** Tells whether polls are open. It is advice only, and never prevents a sign-in. */
-export function PollingTimes({ board }: { board: Board }) {
-  const [view, setView] = useState<StatusView>();
-  useEffect(() => void fetchSchedule(board).then(setView), []);
+/** Tells whether polls are open. It is advice only, and never prevents a sign-in or a cast. */
+export function PollingTimes({ view }: { view?: StatusView }) {
   return (
     <div role="status" class="polling-times">
-      {view && <ScheduleText {...view} />}
+      {view && (renderObstacle(view) ?? renderSchedule(view))}
     </div>
   );
 }
 
-function ScheduleText({ status, condition }: StatusView) {
-  const phase = status?.phase ?? "voting";
-  if (phase === "suspended")
-    return (
-      <Notice tone="warning" title="phase.suspended">
-        {getText("next.suspended")}
-      </Notice>
-    );
-  if (phase !== "voting" && phase !== "key_ceremony" && phase !== "awaiting_opening")
-    return <Notice tone="warning">{getText("pollsClosed")}</Notice>;
+/** Tells a voter who has signed in that a cast is likely to fail. */
+export function ObstacleNotice({ view }: { view?: StatusView }) {
+  return <div role="status">{view && renderObstacle(view)}</div>;
+}
+
+/** A close is final, so even a stale status proves it. */
+function renderObstacle({ status, condition }: StatusView) {
+  if (status?.cancellation) return <CancellationNotice cancellation={status.cancellation} />;
+  if (status && hasClosed(status)) return <Notice tone="warning">{getText("pollsClosed")}</Notice>;
   if (condition === "interrupted")
     return (
       <Notice tone="warning" title="interrupted.voting">
         {getText("interrupted.voting.text")}
       </Notice>
     );
-  if (!status) return null;
+  if (condition === "live" && status?.phase === "suspended")
+    return (
+      <Notice tone="warning" title="phase.suspended">
+        {getText("next.suspended")}
+      </Notice>
+    );
+  return undefined;
+}
+
+function renderSchedule({ status, condition }: StatusView) {
+  if (condition === "starting") return <Notice tone="info">{getText("pollsNotOpen")}</Notice>;
+  if (!status || condition !== "live") return undefined;
   const times = {
     opening: formatDateTime(status.open_time_ms),
     closing: formatDateTime(status.close_time_ms),
   };
-  if (phase === "voting") return <p>{getText("signIn.closing", times)}</p>;
+  if (status.phase === "voting") return <p>{getText("signIn.closing", times)}</p>;
   return (
     <Notice tone="info" title="pollsNotOpen">
       {getText("signIn.times", times)}

@@ -2,6 +2,7 @@ import { useState } from "preact/hooks";
 import { computeFingerprint } from "../../protocol/challenge";
 import { ActionButton, CodeValue, Outcome } from "../components/layout";
 import { useClock } from "../components/use-clock";
+import { WaitText } from "../components/wait-text";
 import { getText } from "../text";
 import { isUnconfirmed, UNCONFIRMED_DELAY_MS } from "../voter/state";
 import type { ScreenProperties } from "./screen";
@@ -32,7 +33,11 @@ export function SendingScreen({ board, step, dispatchEvent }: ScreenProperties<"
         <>
           <p role="status">
             {nowMs - startTimeMs >= UNCONFIRMED_DELAY_MS &&
-              getText(navigator.onLine ? cause : "error.offline")}
+              (navigator.onLine && replicas.isOverloaded() ? (
+                <WaitText replicas={replicas} />
+              ) : (
+                getText(navigator.onLine ? cause : "error.offline")
+              ))}
           </p>
           <div class="card">
             <p>{getText("unconfirmed.leave")}</p>

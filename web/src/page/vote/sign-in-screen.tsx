@@ -1,4 +1,5 @@
 import { useState } from "preact/hooks";
+import type { StatusView } from "../../client/status-watcher";
 import { VOTER_CODE } from "../../protocol/credential";
 import { Field, Form } from "../components/form";
 import { Heading, Notice } from "../components/layout";
@@ -12,8 +13,9 @@ export function SignInScreen({
   board,
   step,
   notice,
+  view,
   dispatchEvent,
-}: ScreenProperties<"codes"> & { notice?: ExitNotice }) {
+}: ScreenProperties<"codes"> & { notice?: ExitNotice; view?: StatusView }) {
   const [missingIndex] = useState(step.codes.indexOf(""));
   return (
     <>
@@ -28,9 +30,10 @@ export function SignInScreen({
       {missingIndex >= 0 && (
         <Notice tone="info">{getText("signIn.nextLetter", { number: missingIndex + 1 })}</Notice>
       )}
-      <PollingTimes board={board} />
+      <PollingTimes view={view} />
       <Form
         submitLabel="continue"
+        replicas={board.replicas}
         isRunning={step.isSubmitted}
         problem={step.problem}
         onSubmit={() => dispatchEvent({ type: "submit" })}

@@ -142,12 +142,13 @@ function startBallot(keys: VotingKeys): BallotStep {
 
 function reduceCodesStep(step: CodesStep, event: VoterEvent, pendingBallots: Ballot[]): Step {
   if (event.type === "editVoterNumber")
-    return { ...step, voterNumber: event.text, isSubmitted: false };
+    return { ...step, voterNumber: event.text, isSubmitted: false, problem: undefined };
   if (event.type === "editCode")
     return {
       ...step,
       codes: replaceElement(step.codes, event.index, event.text),
       isSubmitted: false,
+      problem: undefined,
     };
   if (!step.isSubmitted)
     return event.type === "submit" ? { ...step, isSubmitted: true, problem: undefined } : step;
@@ -156,9 +157,10 @@ function reduceCodesStep(step: CodesStep, event: VoterEvent, pendingBallots: Bal
   if (isOutdating(event)) return { ...step };
   if (event.type !== "identified") return step;
 
-  const { rollIndex, stage, keys, current } = event.record;
+  const { rollIndex, stage, keys, current, revoked } = event.record;
   const ballot = pendingBallots.find((pending) => pending.rollIndex === rollIndex);
   if (ballot) return { name: "sending", ballot };
+  if (revoked) return { name: "revoked", ...revoked };
   if (current) return { name: "receipt", source: "lookup", ...current, keys };
   return keys ? startBallot(keys) : { name: "noBallot", stage };
 }
@@ -182,11 +184,18 @@ function reduceBallotStep(
       return { ...step, answers: replaceElement(answers, index, event.answer) };
     case "navigate": {
       const nextIndex = Math.max(0, Math.min(event.index, answers.length));
-      return nextIndex === index ? step : { ...step, index: nextIndex, draft: undefined };
+      if (nextIndex === index) return step;
+      return {
+        ...step,
+        index: nextIndex,
+        answers: (event.discardsChange && step.reviewedAnswers) || answers,
+        draft: undefined,
+        wasTested: step.wasTested || draft?.use === "opened",
+      };
     }
     case "encrypted":
       return index === questionCount && !draft
-        ? { ...step, draft: event.draft, wasReviewed: true }
+        ? { ...step, draft: event.draft, reviewedAnswers: answers }
         : step;
     case "challenge":
       return draft && !draft.use ? { ...step, draft: { ...draft, use: "opened" } } : step;
@@ -216,7 +225,7 @@ function reduceReceiptStep(step: ReceiptStep, event: VoterEvent): Step {
       ...step,
       check,
       problem: undefined,
-      keys: check.status === "saved" ? step.keys : undefined,
+      keys: check.status === "saved" && check.stage !== "closed" ? step.keys : undefined,
     };
   }
   if (event.type === "failed") return { ...step, problem: event.problem };

@@ -4,7 +4,7 @@ import type { Ballot, BallotDraft } from "../../protocol/ballot";
 import type { Credential } from "../../protocol/credential";
 import type { Point } from "../../protocol/group";
 import type { Receipt } from "../../protocol/receipt";
-import type { CredentialsContent } from "../../protocol/statement";
+import type { CredentialsContent, Revocation } from "../../protocol/statement";
 import type { Problem } from "../problem";
 
 export const IDLE_TIMEOUT_MS = 10 * 60_000;
@@ -31,6 +31,7 @@ export interface VoterRecord {
   stage: Stage;
   keys?: VotingKeys;
   current?: { receipt: Receipt; check: ReceiptCheck };
+  revoked?: { receipt: Receipt; revocation: Revocation };
 }
 
 export interface CodesStep extends CodeForm {
@@ -47,7 +48,8 @@ export interface BallotStep {
   index: number;
   /** Exists only on the review. An opened draft is never signed. */
   draft?: BallotDraft & { use?: "opened" | "cast" };
-  wasReviewed?: boolean;
+  /** The answers of the last review, to which an unconfirmed change returns. */
+  reviewedAnswers?: number[];
   wasTested?: boolean;
 }
 
@@ -77,6 +79,7 @@ export type Step =
   | SendingStep
   | ReceiptStep
   | { name: "noBallot"; stage: Stage }
+  | { name: "revoked"; receipt: Receipt; revocation: Revocation }
   | { name: "refused"; code: string }
   | { name: "stopped"; ballot: Ballot };
 
@@ -108,7 +111,7 @@ export type VoterEvent =
   | { type: "editVoterNumber"; text: string }
   | { type: "editCode"; index: number; text: string }
   | { type: "answer"; answer: number }
-  | { type: "navigate"; index: number }
+  | { type: "navigate"; index: number; discardsChange?: boolean }
   // The device.
   | { type: "tick" | "resume" | "otherTabChanged" }
   | { type: "pendingChanged"; ballots: Ballot[] }

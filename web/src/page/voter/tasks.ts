@@ -6,6 +6,7 @@ import { type Ballot, type BallotDraft, encryptAnswers, signBallot } from "../..
 import { deriveCredential, VOTER_CODE } from "../../protocol/credential";
 import { equalBytes, hex } from "../../protocol/encoding";
 import { parseReceipt, type Receipt } from "../../protocol/receipt";
+import { parseCode } from "../../protocol/typed-code";
 import { extractLinkedCode } from "../location";
 import { parseVoterNumber, Problem, requireValidCode } from "../problem";
 import type { CodeForm, VoterRecord, VotingKeys } from "./state";
@@ -46,11 +47,19 @@ async function identifyVoter(board: Board, form: CodeForm): Promise<VoterRecord>
     extractLinkedCode(form.codes[index] ?? "", "code"),
   );
   codes.forEach((code, index) => requireValidCode(VOTER_CODE, code, `code-${index}`));
+  const payloads = codes.map((code) => parseCode(VOTER_CODE, code));
+  const repeatedIndex = payloads.findIndex((payload, index) => payloads.indexOf(payload) < index);
+  if (repeatedIndex >= 0) throw new Problem("code.repeated", `code-${repeatedIndex}`);
   if (rollIndex >= manifest.roll.size) throw new Problem("notOnRoll");
 
   const credential = deriveCredential(hex.decode(manifest.nonce), rollIndex, codes);
-  const { publicKey, stage, electionKey, currentBallot } = await board.fetchCredential(rollIndex);
+  const { publicKey, stage, electionKey, currentBallot, ballotTimeMs, revocation } =
+    await board.fetchCredential(rollIndex);
   if (!equalBytes(publicKey, credential.publicKey)) throw new Problem("notOnRoll");
+  if (revocation) {
+    const receipt = await board.fetchRevocationReceipt(revocation);
+    return { rollIndex, stage, revoked: { revocation, receipt } };
+  }
   const canCast = stage === "open" && (!currentBallot || manifest.revoting_allowed);
   const keys =
     canCast && electionKey
@@ -58,13 +67,8 @@ async function identifyVoter(board: Board, form: CodeForm): Promise<VoterRecord>
       : undefined;
   if (!currentBallot) return { rollIndex, stage, keys };
 
-  const status = getBallotStatus(stage);
-  const [receipt, timeMs] = await Promise.all([
-    board.fetchReceipt(currentBallot),
-    // A finished election may have too few replicas left to confirm a time.
-    status === "saved" ? board.findEntryTimeMs(currentBallot.logIndex) : undefined,
-  ]);
-  const check = { status, stage, timeMs };
+  const receipt = await board.fetchReceipt(currentBallot);
+  const check = { status: getBallotStatus(stage), stage, timeMs: ballotTimeMs };
   return { rollIndex, stage, keys, current: { receipt, check } };
 }
 

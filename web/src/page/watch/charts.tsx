@@ -3,30 +3,55 @@ import { hex } from "../../protocol/encoding";
 import type { Election, Question } from "../../protocol/manifest";
 import { Card, DownloadButton } from "../components/layout";
 import { formatDateTime, formatNumber, formatPercentage, getText, localizeText } from "../text";
+import type { Claims } from "./claims";
 
 const MAXIMUM_DIGIT_COUNT = 8;
 
 type Result = NonNullable<Status["result"]>;
 
-export function TurnoutCard({ status, rollSize }: { status: Status; rollSize: number }) {
+interface TurnoutProperties {
+  status: Status;
+  history?: Claims["history"];
+}
+
+export function TurnoutCard({
+  status,
+  history,
+  rollSize,
+}: TurnoutProperties & { rollSize: number }) {
   const count = status.turnout.voter_count;
+  const { reissue_count = 0, paper_count = 0, ineligible_count = 0 } = status.roll_changes ?? {};
+  // As on the certificate, the turnout excludes revoked voters.
+  const total = rollSize - paper_count - ineligible_count;
   return (
     <Card title="turnout.title">
       <p>
-        <strong class="figure">{formatPercentage(count / rollSize)}</strong>{" "}
-        {getText("turnout.count", { count, total: rollSize })}
+        <strong class="figure">{formatPercentage(count / Math.max(1, total))}</strong>{" "}
+        {getText("turnout.count", { count, total })}
       </p>
-      {count > 0 && <TurnoutChart status={status} />}
+      {count > 0 && <TurnoutChart status={status} history={history} />}
+      {reissue_count + paper_count + ineligible_count > 0 && (
+        <p class="hint">
+          {getText("turnout.changes", {
+            reissued: reissue_count,
+            paper: paper_count,
+            ineligible: ineligible_count,
+          })}
+        </p>
+      )}
     </Card>
   );
 }
 
-function TurnoutChart({ status }: { status: Status }) {
-  const { voter_count: count, history } = status.turnout;
+function TurnoutChart({ status, history = [] }: TurnoutProperties) {
+  const count = status.turnout.voter_count;
   const startMs = status.open_time_ms;
   const endMs = Math.max(startMs + 1, Math.min(status.board_time_ms, status.close_time_ms));
   const samples = history
-    .filter((sample) => sample.time_ms >= startMs && sample.time_ms < endMs)
+    .filter(
+      (sample) =>
+        sample.time_ms >= startMs && sample.time_ms < endMs && sample.voter_count <= count,
+    )
     .map(
       (sample) =>
         `${(100 * (sample.time_ms - startMs)) / (endMs - startMs)},${100 - (100 * sample.voter_count) / count}`,
@@ -63,10 +88,14 @@ export function ResultCard({
   timeMs: number;
 }) {
   const { questions } = election.manifest;
+  if (result.outcome === "cancelled") return null;
   if (result.outcome === "too_few_ballots")
     return (
       <Card title="result">
-        <p>{getText("check.notCounted.text")}</p>
+        <p>
+          {getText("check.notCounted.text")}{" "}
+          {getText("result.minimum", { count: election.manifest.minimum_ballot_count })}
+        </p>
       </Card>
     );
   return (
@@ -83,12 +112,13 @@ export function ResultCard({
           <QuestionChart key={question.id} question={question} result={result} />
         ))}
       </div>
+      <p class="hint">{getText("result.summaryOnly")}</p>
       <div class="actions">
         <DownloadButton
           label="result.download"
-          fileName="reported-result.json"
+          fileName="result-summary.json"
           content={JSON.stringify(
-            { format_version: 1, election_id: hex.encode(election.id), ...result },
+            { format_version: 1, summary: true, election_id: hex.encode(election.id), ...result },
             null,
             2,
           )}

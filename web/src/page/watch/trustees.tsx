@@ -1,9 +1,10 @@
 import type { ComponentChildren } from "preact";
 import type { Status, TrusteeId } from "../../client/status";
-import type { Election } from "../../protocol/manifest";
+import type { Election, Identity } from "../../protocol/manifest";
 import { Card } from "../components/layout";
 import { formatTime, getText } from "../text";
 
+const MAXIMUM_NAME_COUNT = 3;
 const CASCADE_TONES = {
   none: "neutral",
   absent: "neutral",
@@ -30,6 +31,41 @@ export function getTrusteeName({ manifest }: Election, { role, index }: TrusteeI
   return manifest[`${role}s`][index]?.name ?? `${role} ${index}`;
 }
 
+export function isSameTrustee(first: TrusteeId, second: TrusteeId): boolean {
+  return first.role === second.role && first.index === second.index;
+}
+
+export function formatNames(election: Election, nodes: TrusteeId[]): string {
+  const otherCount = nodes.length - MAXIMUM_NAME_COUNT;
+  const names = nodes
+    .slice(0, MAXIMUM_NAME_COUNT)
+    .map((node) => getTrusteeName(election, node))
+    .join(", ");
+  return otherCount > 0 ? getText("watch.others", { names, count: otherCount }) : names;
+}
+
+/** The manifest names the operators, so this card needs no status. */
+export function OperatorCard({ election: { manifest } }: { election: Election }) {
+  const renderNames = (identities: Identity[]) => (
+    <ul>
+      {identities.map(({ name }) => (
+        <li dir="auto">{name}</li>
+      ))}
+    </ul>
+  );
+  return (
+    <Card title="operators.title">
+      <p>{getText("health.roles")}</p>
+      <h3>{getText("operators.replicas")}</h3>
+      {renderNames(manifest.replicas)}
+      <details>
+        <summary>{getText("operators.mixers")}</summary>
+        {renderNames(manifest.mixers)}
+      </details>
+    </Card>
+  );
+}
+
 /** An absent mixer can still become ready until the cascade is sealed. */
 function getMixerState(state: Status["trustees"][number]["cascade"], { phase }: Status) {
   return state === "absent" && phase !== "mixing" ? "missed" : state;
@@ -42,15 +78,13 @@ export function CascadeCard({ election, status }: { election: Election; status: 
       node.role === "mixer" &&
       !status.cascade.some(
         (step) =>
-          step.node.role === "mixer" &&
-          step.node.index === node.index &&
-          step.outcome !== "expired" &&
-          step.outcome !== "voided",
+          isSameTrustee(step.node, node) && step.outcome !== "expired" && step.outcome !== "voided",
       ),
   );
   const acceptedCount = status.trustees.filter(
     ({ node, cascade }) => node.role === "mixer" && cascade === "accepted",
   ).length;
+  const formatStepTime = (timeMs: number) => formatTime(timeMs, status.board_time_ms);
   return (
     <Card title="cascade.title">
       <p class="hint">{getText("cascade.text")}</p>
@@ -58,7 +92,8 @@ export function CascadeCard({ election, status }: { election: Election; status: 
         {getText("cascade.progress", {
           count: acceptedCount,
           total: election.manifest.mixers.length,
-        })}
+        })}{" "}
+        {status.cascade.some(({ node }) => node.role === "replica") && getText("cascade.replicas")}
       </p>
       <ol class="timeline">
         {status.cascade.map((step) => (
@@ -68,8 +103,8 @@ export function CascadeCard({ election, status }: { election: Election; status: 
           >
             <p class="hint">
               {step.end_time_ms
-                ? `${formatTime(step.start_time_ms)} – ${formatTime(step.end_time_ms)}`
-                : getText("cascade.since", { time: formatTime(step.start_time_ms) })}
+                ? `${formatStepTime(step.start_time_ms)} – ${formatStepTime(step.end_time_ms)}`
+                : getText("cascade.since", { time: formatStepTime(step.start_time_ms) })}
             </p>
             {step.evidence && (
               <p>

@@ -1,17 +1,18 @@
 import { useState } from "preact/hooks";
 import { hasClosed, type Status } from "../../client/status";
 import { STALE_AGE_MS, type StatusView } from "../../client/status-watcher";
-import { hex } from "../../protocol/encoding";
 import type { Election } from "../../protocol/manifest";
-import { Card, CopyButton, Heading, Notice, Steps } from "../components/layout";
+import { CancellationNotice, Card, Heading, Notice, Steps } from "../components/layout";
 import { useClock } from "../components/use-clock";
+import { useStatusView } from "../components/use-status-view";
 import { explainFailure } from "../problem";
 import type { SectionProperties } from "../section";
 import { formatAge, formatDateTime, formatTime, getText, type MessageKey } from "../text";
+import { AuditCard } from "./audit-card";
 import { ResultCard, TurnoutCard } from "./charts";
-import { HealthCard } from "./health-card";
-import { CascadeCard, getTrusteeName } from "./trustees";
-import { useStatusView } from "./use-status-view";
+import { type Claims, parseClaims } from "./claims";
+import { FailureNotices, HealthCard } from "./health-card";
+import { CascadeCard, formatNames, isSameTrustee, OperatorCard } from "./trustees";
 
 const STEP_NAMES: MessageKey[] = [
   "step.setup",
@@ -30,18 +31,27 @@ const STEP_INDEXES = {
   decryption: 3,
   finished: 4,
 };
-const MAXIMUM_NAME_COUNT = 3;
+const TITLES_BY_OUTCOME = {
+  certified: "phase.finished",
+  too_few_ballots: "phase.noResult",
+  cancelled: "cancelled.title",
+} as const;
 
 /** Only a live status makes its phase the heading. */
 function describeView(view: StatusView | undefined, isPaused: boolean): [MessageKey, MessageKey?] {
   if (!view) return ["loading"];
   if (isPaused) return ["watch.paused", "watch.paused.text"];
   const { status, condition } = view;
+  if (status?.result) return [TITLES_BY_OUTCOME[status.result.outcome]];
+  if (condition === "starting") return ["phase.starting"];
   if (condition === "live") return [`phase.${status!.phase}`];
   if (condition === "disconnected" && view.isConnected)
     return ["watch.unconfirmed", explainFailure(true)];
   if (condition === "disconnected") return ["watch.disconnected", explainFailure(false)];
-  if (condition === "unconfirmed") return ["watch.unconfirmed", "watch.stale"];
+  if (condition === "unconfirmed")
+    return status
+      ? ["watch.outdated", "watch.outdated.text"]
+      : ["watch.unconfirmed", "watch.stale"];
   if (status && hasClosed(status)) return ["interrupted.count", "interrupted.count.text"];
   return [
     status?.phase === "voting" ? "interrupted.voting" : "interrupted.service",
@@ -50,24 +60,36 @@ function describeView(view: StatusView | undefined, isPaused: boolean): [Message
 }
 
 export function WatchSection({ board }: SectionProperties) {
-  const { election, replicas } = board;
+  const { election } = board;
   const [isPaused, setIsPaused] = useState(false);
-  const view = useStatusView(board, isPaused);
+  const view = useStatusView(board, "watcher", isPaused);
   const status = view?.status;
   const [title, warning] = describeView(view, isPaused);
-  const auditCommand = `mixvote audit ${view?.sourceUrl ?? replicas.rankUrls()[0]} --election-id ${hex.encode(election.id)}`;
+  const claims = parseClaims(view?.report);
+  const isCurrent = view?.condition === "live" || view?.condition === "interrupted";
+  const currentClaims = isCurrent && !status?.result ? claims : undefined;
 
   return (
     <>
-      {status && <Steps names={STEP_NAMES} currentIndex={STEP_INDEXES[status.phase]} />}
+      {status && !status.cancellation && (
+        <Steps names={STEP_NAMES} currentIndex={STEP_INDEXES[status.phase]} />
+      )}
       <div aria-live="polite">
         <Heading>{getText(title)}</Heading>
         {warning && <Notice tone="warning">{getText(warning)}</Notice>}
+        {status?.cancellation && <CancellationNotice cancellation={status.cancellation} />}
+        {currentClaims && (
+          <FailureNotices election={election} status={status!} claims={currentClaims} />
+        )}
       </div>
       {status && (
         <>
           <p class="hint">
-            <StatusTime timeMs={status.board_time_ms} isLive={!warning} />{" "}
+            <StatusTime
+              timeMs={status.board_time_ms}
+              clockOffsetMs={board.clockOffsetMs}
+              isLive={!warning}
+            />{" "}
             {!status.result && (
               <button class="link" onClick={() => setIsPaused(!isPaused)}>
                 {getText(isPaused ? "watch.resume" : "watch.pause")}
@@ -81,42 +103,65 @@ export function WatchSection({ board }: SectionProperties) {
               timeMs={status.waiting.since_time_ms}
             />
           )}
-          {!warning && <NextStepCard election={election} status={status} />}
+          {!warning && <NextStepCard election={election} status={status} claims={claims} />}
           <div class="grid">
-            <TurnoutCard status={status} rollSize={election.manifest.roll.size} />
-            {view.sourceUrl && !status.result && (
-              <HealthCard sourceUrl={view.sourceUrl} election={election} status={status} />
-            )}
+            <TurnoutCard
+              status={status}
+              history={claims?.history}
+              rollSize={election.manifest.roll.size}
+            />
+            {currentClaims && <HealthCard election={election} claims={currentClaims} />}
           </div>
-          {hasClosed(status) && <CascadeCard election={election} status={status} />}
+          {status.trustees.length > 0 && <CascadeCard election={election} status={status} />}
         </>
       )}
-      <Card title="audit.title">
-        <p>{getText("audit.text")}</p>
-        <pre>{auditCommand}</pre>
-        <CopyButton key={auditCommand} label="audit.copy" text={auditCommand} />
-      </Card>
+      <OperatorCard election={election} />
+      <AuditCard board={board} />
     </>
   );
 }
 
 /** The age relies on the device's clock, so it is shown only for a status that is known to be old. */
-function StatusTime({ timeMs, isLive }: { timeMs: number; isLive: boolean }) {
-  const ageMs = useClock() - timeMs;
+function StatusTime({
+  timeMs,
+  clockOffsetMs,
+  isLive,
+}: {
+  timeMs: number;
+  clockOffsetMs: number;
+  isLive: boolean;
+}) {
+  const ageMs = useClock() + clockOffsetMs - timeMs;
   const age = !isLive && ageMs > STALE_AGE_MS ? ` (${formatAge(ageMs)})` : "";
   return <>{getText("watch.updated", { time: formatDateTime(timeMs, true) + age })}</>;
 }
 
-function NextStepCard({ election, status }: { election: Election; status: Status }) {
-  const { phase, waiting } = status;
+function NextStepCard({
+  election,
+  status,
+  claims,
+}: {
+  election: Election;
+  status: Status;
+  claims?: Claims;
+}) {
+  const { phase, embargo_time_ms: embargoTimeMs = 0 } = status;
   if (phase === "finished") return null;
-  const otherCount = waiting.nodes.length - MAXIMUM_NAME_COUNT;
-  const firstNames = waiting.nodes
-    .slice(0, MAXIMUM_NAME_COUNT)
-    .map((node) => getTrusteeName(election, node))
-    .join(", ");
-  const names =
-    otherCount > 0 ? getText("watch.others", { names: firstNames, count: otherCount }) : firstNames;
+  const { nodes, since_time_ms: sinceTimeMs } = status.waiting;
+  // While replicas wait for absent mixers, the log shows only that it lacks their own entries.
+  const claimedNodes = claims?.waiting.nodes ?? [];
+  const awaitsAbsentMixers =
+    phase === "mixing" &&
+    nodes.every(({ role }) => role === "replica") &&
+    claimedNodes.length > 0 &&
+    claimedNodes.every(
+      (node) =>
+        node.role === "mixer" &&
+        status.trustees.some(
+          (trustee) => isSameTrustee(trustee.node, node) && trustee.cascade === "absent",
+        ),
+    );
+  const names = formatNames(election, awaitsAbsentMixers ? claimedNodes : nodes);
   return (
     <Card title="next.title">
       <p>
@@ -125,14 +170,19 @@ function NextStepCard({ election, status }: { election: Election; status: Status
           closing: formatDateTime(status.close_time_ms),
         })}
       </p>
+      {embargoTimeMs > Math.max(status.board_time_ms, status.close_time_ms) && (
+        <p>{getText("next.embargo", { time: formatDateTime(embargoTimeMs) })}</p>
+      )}
       {names && (
-        <>
-          <p>{getText("watch.waiting", { names, time: formatTime(waiting.since_time_ms) })}</p>
-          <details>
-            <summary>{getText("next.detail")}</summary>
-            <p lang="en">{waiting.next_step}</p>
-          </details>
-        </>
+        <p>
+          {getText("watch.waiting", { names, time: formatTime(sinceTimeMs, status.board_time_ms) })}
+        </p>
+      )}
+      {names && claims && (
+        <details>
+          <summary>{getText("next.detail")}</summary>
+          <p lang="en">{claims.waiting.next_step}</p>
+        </details>
       )}
     </Card>
   );
