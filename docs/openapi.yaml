@@ -318,6 +318,7 @@ components:
               format_version: {type: integer, const: 1}
               election_id: {$ref: "#/components/schemas/Hash"}
               replicas: {type: array, items: {type: string}}
+              manifest: {type: string, description: The text of manifest.json}
     Receipt:
       description: The entry is in a certified log. The proof leads from `log_size` to the checkpoint of the receipt
       content:
@@ -498,6 +499,14 @@ components:
         scheduled_open_time_ms: {$ref: "#/components/schemas/TimeMs"}
         reschedule_count: {$ref: "#/components/schemas/Count"}
         embargo_time_ms: {$ref: "#/components/schemas/TimeMs"}
+        cancellation:
+          type: object
+          required: [log_index, time_ms, reason]
+          properties:
+            log_index: {$ref: "#/components/schemas/Count"}
+            time_ms: {$ref: "#/components/schemas/TimeMs"}
+            reason: {type: string}
+        roll_changes: {type: object, additionalProperties: {$ref: "#/components/schemas/Count"}}
         replica: {$ref: "#/components/schemas/ReplicaStatus"}
         turnout: {$ref: "#/components/schemas/Turnout"}
         trustees: {type: array, items: {$ref: "#/components/schemas/TrusteeStatus"}}
@@ -594,7 +603,7 @@ components:
       type: object
       required: [outcome, counted_ballot_count, invalid_ballot_count, tally]
       properties:
-        outcome: {type: string, enum: [certified, too_few_ballots]}
+        outcome: {type: string, enum: [certified, too_few_ballots, cancelled]}
         counted_ballot_count: {$ref: "#/components/schemas/Count"}
         invalid_ballot_count: {$ref: "#/components/schemas/Count"}
         tally: {type: object, additionalProperties: {$ref: "#/components/schemas/QuestionTally"}}

@@ -118,7 +118,7 @@ export function ResultCard({
           label="result.download"
           fileName="result-summary.json"
           content={JSON.stringify(
-            { format_version: 1, summary: true, election_id: hex.encode(election.id), ...result },
+            { format_version: 1, election_id: hex.encode(election.id), ...result },
             null,
             2,
           )}

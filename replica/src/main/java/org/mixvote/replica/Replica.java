@@ -320,7 +320,7 @@ public final class Replica implements AutoCloseable {
     configuration
         .votingPage()
         .ifPresent(
-            page -> page.addRoutes(api.getPublicRouter(), manifest.getElectionId(), publicUrls));
+            page -> page.addRoutes(api.getPublicRouter(), manifest, publicUrls));
   }
 
   private ReplicaApi createApi(

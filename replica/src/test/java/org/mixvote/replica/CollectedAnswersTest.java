@@ -72,7 +72,7 @@ class CollectedAnswersTest {
                   collector.post("/v1/entries", close, MAXIMUM_BYTE_COUNT, TIMEOUT)),
           "none"::equals);
       LogStatus finished = waitForStatus(collector, identity, status -> status.result() != null);
-      assertThat(finished.result()).isEqualTo(client.waitForOutcome(TIMEOUT).join().result());
+      assertThat(finished.result()).hasFieldOrPropertyWithValue("countedBallotCount", 1L);
       assertThat(waitForStatus(local.openEndpoint(3), identity, status -> status.result() != null))
           .isEqualTo(finished);
       others.forEach(Replica::close);

@@ -58,6 +58,10 @@ public final class PublishedResult {
   private PublishedResult(Path file, byte[] bytes) {
     this.file = file;
     document = Json.decode(bytes, ObjectNode.class);
+    if (document.has("tally") && !document.has("questions")) {
+      throw new MalformedDataException(
+          "this is the public page's summary of the totals; compare it with the audit's output, or pass the result.json that the officials have published");
+    }
     Constraints.requireRange(
         VERSION_KEY, document.path(VERSION_KEY).intValue(), 1, ResultDocument.FORMAT_VERSION);
   }

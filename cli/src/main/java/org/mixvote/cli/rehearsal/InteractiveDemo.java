@@ -126,7 +126,7 @@ final class InteractiveDemo {
       Vertx vertx, VotingPage page, int port, Manifest manifest, Supplier<List<URI>> replicaUrls)
       throws IOException {
     Router router = new Router();
-    page.addRoutes(router, manifest.getElectionId(), replicaUrls);
+    page.addRoutes(router, manifest, replicaUrls);
     HttpListener listener =
         Futures.await(
             HttpListener.start(

@@ -131,6 +131,7 @@ public final class ReceiptCommand {
             "was replaced by a later ballot. If you did not cast one, someone else has your codes.";
         case COUNTED -> "was counted in the certified result.";
         case NOT_COUNTED -> "is saved, but too few ballots were cast for a secret count.";
+        case CANCELLED -> "is saved, but the election was cancelled, so no ballot is counted.";
         case CONTRADICTED ->
             "has a valid receipt that the board contradicts. Send %s to the election officials and to an auditor."
                 .formatted(evidenceFile == null ? "the receipt" : evidenceFile);

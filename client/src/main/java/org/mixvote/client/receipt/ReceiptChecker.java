@@ -133,6 +133,7 @@ public final class ReceiptChecker {
       case NOT_OPEN, OPEN, SUSPENDED, CLOSED -> ReceiptStatus.SAVED;
       case COUNTED -> ReceiptStatus.COUNTED;
       case NOT_COUNTED -> ReceiptStatus.NOT_COUNTED;
+      case CANCELLED -> ReceiptStatus.CANCELLED;
     };
   }
 

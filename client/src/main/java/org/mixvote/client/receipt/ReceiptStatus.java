@@ -10,6 +10,8 @@ public enum ReceiptStatus {
   COUNTED,
   /** It is the credential's current ballot, but too few were cast for any to be decrypted. */
   NOT_COUNTED,
+  /** It is the credential's current ballot, but the election was cancelled. */
+  CANCELLED,
   /** The replicas' signed statements contradict the receipt. */
   CONTRADICTED
 }

@@ -44,7 +44,7 @@ public record CredentialStatement(
                         state.getKeyBytes(),
                         state.getCurrentBallot(),
                         state.getCurrentBallot().flatMap(timeSource),
-                        Optional.empty()))
+                        state.getRevocation()))
             .toList());
   }
 

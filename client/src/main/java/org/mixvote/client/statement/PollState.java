@@ -22,7 +22,7 @@ public record PollState(Stage stage, Optional<Point> electionKey) {
           Stage.CLOSED,
           Stage.COUNTED,
           Stage.NOT_COUNTED,
-          Stage.SUSPENDED);
+          Stage.SUSPENDED, Stage.CANCELLED);
 
   /** The progress of the election. */
   public enum Stage {
@@ -35,7 +35,9 @@ public record PollState(Stage stage, Optional<Point> electionKey) {
     /** Too few ballots were cast, so none is decrypted. */
     NOT_COUNTED,
     /** No ballot is accepted after an outage at the close, but polls can reopen. */
-    SUSPENDED
+    SUSPENDED,
+    /** The election was cancelled, so no ballot is decrypted. */
+    CANCELLED
   }
 
   static PollState from(ElectionSnapshot snapshot) {
@@ -45,7 +47,11 @@ public record PollState(Stage stage, Optional<Point> electionKey) {
           case VOTING -> Stage.OPEN;
           case SUSPENDED -> Stage.SUSPENDED;
           case MIXING, EMBARGOED, DECRYPTION -> Stage.CLOSED;
-          case FINISHED -> snapshot.getTally().isPresent() ? Stage.COUNTED : Stage.NOT_COUNTED;
+          case FINISHED -> switch (snapshot.getOutcome().orElseThrow()) {
+case CERTIFIED -> Stage.COUNTED;
+case TOO_FEW_BALLOTS -> Stage.NOT_COUNTED;
+case CANCELLED -> Stage.CANCELLED;
+};
         };
     return new PollState(
         stage, snapshot.schedule().hasOpened() ? snapshot.getElectionKey() : Optional.empty());
@@ -64,7 +70,7 @@ public record PollState(Stage stage, Optional<Point> electionKey) {
   }
 
   public boolean hasOutcome() {
-    return stage == Stage.COUNTED || stage == Stage.NOT_COUNTED;
+    return stage == Stage.COUNTED || stage == Stage.NOT_COUNTED || stage == Stage.CANCELLED;
   }
 
   void encode(ByteWriter writer) {

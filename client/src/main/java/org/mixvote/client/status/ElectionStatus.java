@@ -1,5 +1,7 @@
 package org.mixvote.client.status;
 
+import org.mixvote.election.state.ballots.RollChanges;
+import org.mixvote.election.state.time.Cancellation;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
@@ -15,6 +17,7 @@ import org.mixvote.election.result.NamedTally;
  * @param phase {@code key_ceremony}, {@code awaiting_opening}, {@code voting}, {@code suspended},
  *     {@code mixing}, {@code embargoed}, {@code decryption} or {@code finished}
  * @param embargoTimeMs the current end of the embargo, if there is one
+ * @param rollChanges absent from a replica of an earlier release
  */
 public record ElectionStatus(
     int formatVersion,
@@ -26,6 +29,8 @@ public record ElectionStatus(
     long scheduledOpenTimeMs,
     int rescheduleCount,
     @Nullable Long embargoTimeMs,
+    @Nullable Cancellation cancellation,
+    @Nullable RollChanges rollChanges,
     ReplicaStatus replica,
     Turnout turnout,
     List<TrusteeStatus> trustees,
@@ -90,7 +95,7 @@ public record ElectionStatus(
   /** The nodes that are awaited, and what happens next. */
   public record Waiting(List<Node> nodes, long sinceTimeMs, String nextStep) {}
 
-  /** The outcome, {@code certified} or {@code too_few_ballots}, with the totals by question id. */
+  /** The outcome, {@code certified}, {@code too_few_ballots} or {@code cancelled}, with the totals by question id. */
   public record Result(
       String outcome,
       long countedBallotCount,

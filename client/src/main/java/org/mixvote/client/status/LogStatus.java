@@ -1,5 +1,7 @@
 package org.mixvote.client.status;
 
+import org.mixvote.election.state.ballots.RollChanges;
+import org.mixvote.election.state.time.Cancellation;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.mixvote.client.status.ElectionStatus.CascadeStep;
@@ -23,6 +25,8 @@ public record LogStatus(
     long openTimeMs,
     long closeTimeMs,
     @Nullable Long embargoTimeMs,
+    @Nullable Cancellation cancellation,
+    RollChanges rollChanges,
     Turnout turnout,
     List<TrusteeStatus> trustees,
     List<CascadeStep> cascade,

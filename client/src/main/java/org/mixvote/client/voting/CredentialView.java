@@ -1,5 +1,7 @@
 package org.mixvote.client.voting;
 
+import java.time.Instant;
+import org.mixvote.election.state.ballots.LoggedRevocation;
 import java.util.Arrays;
 import org.mixvote.client.statement.CredentialRecord;
 import org.mixvote.client.statement.CredentialStatement;
@@ -34,6 +36,17 @@ public record CredentialView(PollState pollState, CredentialRecord credential) {
           "voter.not_on_roll",
           "the codes do not belong to roll index %s of this election, or were replaced by reissued ones"
               .formatted(rollIndex));
+    }
+  }
+
+  /** Fails the check {@code voter.revoked} if the registrars have revoked the credential. */
+  public void requireNoRevocation(int rollIndex) {
+    if (credential.getRevocation().isPresent()) {
+      LoggedRevocation revocation = credential.getRevocation().orElseThrow();
+      throw new VerificationException(
+          "voter.revoked",
+          "the codes of roll index %s were revoked at %s with the reason %s, by the entry at log index %s"
+              .formatted(rollIndex, Instant.ofEpochMilli(revocation.timeMs()), revocation.reason(), revocation.logIndex()));
     }
   }
 }

@@ -101,7 +101,10 @@ public final class VoterSession {
 
   private void requireEligibility(CredentialView view) {
     view.requireKey(rollIndex, key);
-    if (view.pollState().hasClosed()) {
+    view.requireNoRevocation(rollIndex);
+    if (view.pollState().stage() == PollState.Stage.CANCELLED) {
+      throw new VerificationException("voter.polls_closed", "the election was cancelled");
+    } else if (view.pollState().hasClosed()) {
       throw new VerificationException("voter.polls_closed", "polls have closed");
     } else if (view.pollState().stage() == PollState.Stage.SUSPENDED) {
       throw new VerificationException(

@@ -110,7 +110,7 @@ public final class ReceiptAudit {
 
   private static boolean isExpectedStatus(ReceiptStatus status, boolean isLatestBallot) {
     return switch (status) {
-      case COUNTED, NOT_COUNTED -> isLatestBallot;
+      case COUNTED, NOT_COUNTED, CANCELLED -> isLatestBallot;
       case REPLACED -> !isLatestBallot;
       case SAVED, CONTRADICTED -> false;
     };

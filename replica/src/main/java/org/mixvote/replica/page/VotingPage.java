@@ -1,5 +1,10 @@
 package org.mixvote.replica.page;
 
+import java.time.ZoneOffset;
+import java.time.ZonedDateTime;
+import java.time.format.DateTimeFormatter;
+import java.util.concurrent.atomic.AtomicReference;
+import org.mixvote.election.manifest.Manifest;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.io.IOException;
@@ -37,7 +42,9 @@ public final class VotingPage {
   private static final int MAXIMUM_REQUEST_COUNT_PER_CLIENT = 64;
   private static final int FORMAT_VERSION = 1;
 
-  private record HostConfiguration(int formatVersion, Hash electionId, List<String> replicas) {}
+  private record HostConfiguration(int formatVersion, Hash electionId, List<String> replicas, String manifest) {}
+
+  private record ServedConfiguration(List<URI> replicaUrls, CompressedDocument document) {}
 
   private final byte[] html;
   private final CompressedDocument document;
@@ -73,19 +80,22 @@ public final class VotingPage {
   }
 
   /** Serves the page, restricted to {@code replicaUrls}, and the file that names them to it. */
-  public void addRoutes(Router router, Hash electionId, Supplier<List<URI>> replicaUrls) {
+  public void addRoutes(Router router, Manifest manifest, Supplier<List<URI>> replicaUrls) {
     RouteHandler pageHandler =
         request -> {
           String policy = buildPolicy(replicaUrls.get());
           return CompletableFuture.completedFuture(
               document.selectResponse(request).withHeader("content-security-policy", policy));
         };
+    AtomicReference<ServedConfiguration> served = new AtomicReference<>(buildConfiguration(manifest, List.of()));
     RouteHandler configurationHandler =
-        _ -> {
-          List<String> urls = replicaUrls.get().stream().map(URI::toString).toList();
-          return CompletableFuture.completedFuture(
-              Response.ofJson(
-                  Json.encodePretty(new HostConfiguration(FORMAT_VERSION, electionId, urls))));
+        request -> {
+          List<URI> urls = replicaUrls.get();
+          ServedConfiguration configuration =
+              served.updateAndGet(previous -> previous.replicaUrls().equals(urls) ? previous : buildConfiguration(manifest, urls));
+          // The page judges a status's age by its host's clock.
+          String date = DateTimeFormatter.RFC_1123_DATE_TIME.format(ZonedDateTime.now(ZoneOffset.UTC));
+          return CompletableFuture.completedFuture(configuration.document().selectResponse(request).withHeader("date", date));
         };
     RequestLimit limit =
         new RequestLimit("voting_page", MAXIMUM_REQUEST_COUNT, MAXIMUM_REQUEST_COUNT_PER_CLIENT);
@@ -93,6 +103,11 @@ public final class VotingPage {
         .addGet("/", limit, pageHandler)
         .addGet("/index.html", limit, pageHandler)
         .addGet("/election.json", limit, configurationHandler);
+  }
+
+  private static ServedConfiguration buildConfiguration(Manifest manifest, List<URI> replicaUrls) {
+    HostConfiguration configuration = new HostConfiguration(FORMAT_VERSION, manifest.getElectionId(), replicaUrls.stream().map(URI::toString).toList(), new String(manifest.toBytes(), UTF_8));
+    return new ServedConfiguration(replicaUrls, new CompressedDocument(Response.ofJson(Json.encodePretty(configuration)).withHeader("cache-control", "no-store")));
   }
 
   /** A browser ignores a script or style whose hash is not in {@code policy}. */

@@ -66,6 +66,7 @@ public final class StatusReporter {
         schedule.openingTimeMs(),
         schedule.rescheduleCount(),
         findEmbargoTimeMs(schedule),
+ schedule.cancellation().orElse(null), snapshot.rollChanges(),
         describeReplica(board, counters),
         new ElectionStatus.Turnout(
             manifest.getRollSize(),
@@ -108,6 +109,7 @@ public final class StatusReporter {
         getOpenTimeMs(schedule),
         getCloseTimeMs(schedule),
         findEmbargoTimeMs(schedule),
+ schedule.cancellation().orElse(null), snapshot.rollChanges(),
         new LogStatus.Turnout(snapshot.turnout().voterCount(), snapshot.turnout().ballotCount()),
         snapshot.cascade().isPresent() ? describeTrustees(snapshot) : List.of(),
         describeCascade(snapshot),
