@@ -71,6 +71,7 @@ test("one replica's claim of an outcome does not hide a rollback", async (contex
   const { shortLog, counted } = createCopies();
   const openLog = shortLog.copyLog();
   openLog.stage = "open";
+  shortLog.selectPeers = () => [];
   const board = connectClient(context, [shortLog, openLog, openLog]);
   assert.equal((await runTimers(context, checkReceipt(board, counted))).status, "contradicted");
 });

@@ -3,6 +3,8 @@ import { describe } from "node:test";
 import { startBrowser } from "./browser/fixture";
 import { serveSite, type SiteTest } from "./mock/site";
 import { registerCheckingTests } from "./screens/checking";
+import { registerCorrectionTests } from "./screens/corrections";
+import { registerOrderTests } from "./screens/orders";
 import { registerSendingTests } from "./screens/sending";
 import { registerSessionTests } from "./screens/sessions";
 import { registerWatchingTests } from "./screens/watching";
@@ -15,4 +17,6 @@ void describe("voting page with a mock board", async () => {
   registerSendingTests(testSite);
   registerCheckingTests(testSite);
   registerWatchingTests(testSite);
+  registerCorrectionTests(testSite);
+  registerOrderTests(testSite);
 });

@@ -15,6 +15,8 @@ const OVERLOAD_MEMORY_MS = 30_000;
 const BACKOFF_MS = 1000;
 const MAXIMUM_BACKOFF_MS = 8000;
 const MAXIMUM_RETRY_AFTER_MS = 10_000;
+/** Bounds a delay also after the device's clock is set back. */
+const MAXIMUM_DELAY_MS = 1.5 * MAXIMUM_RETRY_AFTER_MS;
 /** The retry budget gains one request in this time. */
 const BUDGET_INTERVAL_MS = 2000;
 
@@ -136,42 +138,36 @@ export class ReplicaPool {
         }
       };
 
-      /** Returns the least tried of the replicas that may be asked first, and when that is. */
+      /** Returns the least tried of the replicas that may be asked first, and its delay. */
       const selectReplica = () => {
         const nowMs = Date.now();
         return this.rankedUrls
           .filter((url) => !pendingUrls.has(url) && !(isPoll && attemptCounts.has(url)))
           .map((url) => ({
             url,
-            timeMs: Math.max(nowMs, this.retryTimesMs.get(url) ?? 0),
+            delayMs: Math.max(0, (this.retryTimesMs.get(url) ?? 0) - nowMs),
             count: attemptCounts.get(url) ?? 0,
           }))
-          .sort((first, second) => first.timeMs - second.timeMs || first.count - second.count)[0];
+          .sort((first, second) => first.delayMs - second.delayMs || first.count - second.count)[0];
       };
 
       const askUntilSettled = async () => {
         let isRetry = false;
-        let earliestTimeMs = 0;
+        let backoffMs = 0;
         while (!signal.aborted) {
-          const target = selectReplica();
-          if (!target) {
-            await waitFor(BACKOFF_MS);
-            continue;
-          }
-          const budgetTimeMs = this.budgetTimeMs - this.faultCount * BUDGET_INTERVAL_MS;
-          const timeMs = Math.max(target.timeMs, earliestTimeMs, isRetry ? budgetTimeMs : 0);
-          const delayMs = timeMs - Date.now();
-          if (delayMs > 2 * MAXIMUM_RETRY_AFTER_MS) {
-            // The device's clock was set back.
-            this.retryTimesMs.clear();
-            this.budgetTimeMs = earliestTimeMs = 0;
-          } else if (delayMs > 0) {
-            this.nextAttemptTimeMs = timeMs;
+          const delayMs = Math.max(
+            backoffMs,
+            isRetry ? this.reserveRetry() : 0,
+            Math.min(selectReplica()?.delayMs ?? BACKOFF_MS, MAXIMUM_DELAY_MS),
+          );
+          if (delayMs > 0) {
+            this.nextAttemptTimeMs = Date.now() + delayMs;
             await waitFor(delayMs);
-            continue;
           }
-          if (isRetry)
-            this.budgetTimeMs = Math.max(this.budgetTimeMs, Date.now()) + BUDGET_INTERVAL_MS;
+          const target = selectReplica();
+          isRetry = false;
+          backoffMs = 0;
+          if (!target || signal.aborted) continue;
           const outcome = await this.raceSilence(
             askReplica(target.url),
             this.computeHedgeDelayMs(query, failureCount),
@@ -181,9 +177,8 @@ export class ReplicaPool {
           isRetry = outcome !== "partial";
           // More than f failures mean overload or an outage.
           if (isRetry && ++failureCount > this.faultCount && outcome === "failed") {
-            const backoffMs = BACKOFF_MS * 2 ** (failureCount - this.faultCount - 1);
-            earliestTimeMs =
-              Date.now() + (Math.min(backoffMs, MAXIMUM_BACKOFF_MS) * (1 + Math.random())) / 2;
+            const limitMs = BACKOFF_MS * 2 ** (failureCount - this.faultCount - 1);
+            backoffMs = (Math.min(limitMs, MAXIMUM_BACKOFF_MS) * (1 + Math.random())) / 2;
           }
         }
       };
@@ -201,6 +196,15 @@ export class ReplicaPool {
       scheduleTimeout();
       for (let count = 0; count < parallelism; count++) void askUntilSettled();
     }).finally(() => clearTimeout(timer));
+  }
+
+  /** Takes a request from the budget, which holds f + 1, and returns the time until it is due. */
+  private reserveRetry(): number {
+    const nowMs = Date.now();
+    const burstMs = this.faultCount * BUDGET_INTERVAL_MS;
+    const debtMs = Math.min(Math.max(0, this.budgetTimeMs - nowMs), burstMs + MAXIMUM_DELAY_MS);
+    this.budgetTimeMs = nowMs + debtMs + BUDGET_INTERVAL_MS;
+    return debtMs - burstMs;
   }
 
   private async sendTimedRequest(

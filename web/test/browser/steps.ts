@@ -132,7 +132,7 @@ export async function downloadFile(page: Page, name: string): Promise<string> {
 
 export async function scanQrCode(page: Page): Promise<string> {
   const { width, pixels } = await page
-    .getByRole("img", { name: "QR code" })
+    .getByRole("img", { name: /QR/ })
     .evaluate((svg: SVGSVGElement) => {
       const scale = 3;
       const size = svg.viewBox.baseVal.width * scale;

@@ -21,6 +21,12 @@ export async function serveSite(page: Page, board = new MockBoard()) {
     electionId,
     replicas,
     network: "working" as "working" | "losingRequests" | "losingResponses",
+    /** Opens the site in a browser profile of its own. */
+    async openDevice(): Promise<Page> {
+      const device = await page.context().browser()!.newPage({ locale: "en-GB" });
+      await serveSite(device, board);
+      return device;
+    },
     /** Returns a letter's link with `codes`, by default all of them. */
     getVoter: (rollIndex: number, codes = board.getCodes(rollIndex)) => ({
       url: `${PAGE_URL}#election=${electionId}&voter=${rollIndex}&code=${codes.join("&code=")}`,

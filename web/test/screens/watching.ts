@@ -141,6 +141,124 @@ export function registerWatchingTests(testSite: SiteTest): void {
     new MockBoard(4, { mixers }),
   );
 
+  const MIXER = { role: "mixer", index: 0 } as const;
+  const REPLICA = { role: "replica", index: 1 } as const;
+  const createMargin = (
+    threshold: "shuffle" | "decryption",
+    role: "mixer" | "replica",
+    count: number,
+  ) => ({ threshold, role, available_count: count, required_count: 3, member_count: 4 }) as const;
+
+  testSite(
+    "a count that lacks a share says so, with the date since when",
+    async (page, { board }) => {
+      board.stage = "closed";
+      board.alterStatus = (status) => ({
+        ...status,
+        phase: "decryption",
+        waiting: { nodes: [MIXER], since_time_ms: Date.now() - 26 * 3_600_000 },
+      });
+      board.alterReport = (report) => ({
+        ...report,
+        health: {
+          nodes: [{ node: MIXER, state: "unreachable", since_time_ms: BALLOT_TIME_MS }],
+          margins: [createMargin("decryption", "mixer", 2)],
+        },
+      });
+      await page.goto(WATCH_URL);
+      await inspectScreen(page, "watch-blocked", "The count cannot finish until");
+      assert.match(
+        await readScreen(page),
+        /not working since \d+ Feb 2020.*Saved ballots are safe.*Waiting for .* since \d+ \w+ \d{4},/s,
+      );
+    },
+  );
+
+  testSite(
+    "a dead replica is named at the top, and each step has one row",
+    async (page, { board }) => {
+      board.alterReport = (report) => ({
+        ...report,
+        health: {
+          nodes: [{ node: REPLICA, state: "unreachable", since_time_ms: BALLOT_TIME_MS }],
+          margins: (["replica", "mixer"] as const).flatMap((role) => [
+            createMargin("shuffle", role, 3),
+            createMargin("decryption", role, 3),
+          ]),
+        },
+      });
+      await page.goto(WATCH_URL);
+      await inspectScreen(page, "watch-dead-replica", "3 of 4 servers");
+      assert.match(
+        await page.locator("h1 ~ .notice").innerText(),
+        /since \d+ Feb 2020.*: replica 1\./,
+      );
+      assert.deepEqual((await readScreen(page)).match(/Shuffling|Decrypting/g), [
+        "Shuffling",
+        "Decrypting",
+      ]);
+    },
+  );
+
+  testSite(
+    "without a status, the page names the operators and how to audit",
+    async (page, site) => {
+      await page.route(/signed-status/, (route) => route.abort());
+      await page.goto(WATCH_URL);
+      await inspectScreen(page, "watch-no-status", "Who runs this election");
+      assert.match(
+        await readScreen(page),
+        /replica 0.*replica 3.*Get the .* program.*public record.*The election is verified/s,
+      );
+      assert.equal(
+        await page.locator("pre").innerText(),
+        `mixvote audit ${site.replicas.join(" ")} --election-id ${site.electionId}`,
+      );
+    },
+  );
+
+  testSite("too few ballots are no result", async (page, { board }) => {
+    board.stage = "notCounted";
+    await page.goto(WATCH_URL);
+    await inspectScreen(
+      page,
+      "watch-no-result",
+      `at least ${board.election.manifest.minimum_ballot_count} ballots`,
+    );
+    assert.equal(await page.locator("h1").innerText(), "No result");
+  });
+
+  testSite("a board without an entry is being set up", async (page, { board }) => {
+    board.alterReport = (report) => ({ ...report, availability: "rejoining", log_size: 0 });
+    board.alterStatusFile = (file) => ({ ...file, status: undefined, signatures: [] });
+    await page.goto(WATCH_URL);
+    await inspectScreen(page, "watch-starting", "The election is being set up");
+    assert.doesNotMatch(await readScreen(page), /1970|interrupted/);
+  });
+
+  testSite(
+    "replicas' shuffles are explained, and badges break no name at 320 px",
+    async (page, { board }) => {
+      board.stage = "closed";
+      board.alterStatus = (status) => ({
+        ...status,
+        cascade: [
+          { node: MIXER, start_time_ms: BALLOT_TIME_MS, outcome: "voided" },
+          { node: REPLICA, start_time_ms: BALLOT_TIME_MS, outcome: "accepted" },
+        ],
+      });
+      await page.goto(WATCH_URL);
+      await waitForText(page, "Because a mixer was left out, servers shuffle too");
+      await page.setViewportSize({ width: 320, height: 568 });
+      await page.getByRole("combobox").selectOption("de");
+      await inspectScreen(page, "watch-german", "Weil ein Mischer ausgelassen wurde");
+      await page.setViewportSize({ width: 320, height: 568 });
+      const { height } = (await page.locator(".timeline strong").first().boundingBox())!;
+      assert.ok(height < 30, `the name is ${height} px high`);
+    },
+    new MockBoard(4, { mixers: [{ name: "Universitätsbibliothek" }] }),
+  );
+
   testSite("a page that is opened during an outage recovers", async (page) => {
     await page.clock.install();
     await page.route(/election\.json/, (route) => route.fulfill({ status: 503 }), { times: 1 });

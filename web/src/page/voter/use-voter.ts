@@ -22,9 +22,13 @@ export interface Voter {
 
 /** A phone may discard a hidden tab, and load it again when the voter returns. */
 function isReload(): boolean {
-  const [navigation] = performance.getEntriesByType("navigation") as PerformanceNavigationTiming[];
+  const [timing] = performance.getEntriesByType("navigation") as PerformanceNavigationTiming[];
+  // After a reload has failed offline, Chromium reports the next one as a replacement.
+  const { navigation } = globalThis as { navigation?: { activation?: { navigationType: string } } };
   return (
-    navigation?.type === "reload" || ("wasDiscarded" in document && document.wasDiscarded === true)
+    timing?.type === "reload" ||
+    navigation?.activation?.navigationType === "replace" ||
+    ("wasDiscarded" in document && document.wasDiscarded === true)
   );
 }
 

@@ -319,8 +319,7 @@ public final class Replica implements AutoCloseable {
         () -> configuration.addresses().getAddressBook().getPublicUrls();
     configuration
         .votingPage()
-        .ifPresent(
-            page -> page.addRoutes(api.getPublicRouter(), manifest, publicUrls));
+        .ifPresent(page -> page.addRoutes(api.getPublicRouter(), manifest, publicUrls));
   }
 
   private ReplicaApi createApi(

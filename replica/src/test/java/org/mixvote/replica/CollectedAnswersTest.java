@@ -19,6 +19,8 @@ import java.util.function.UnaryOperator;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.mixvote.client.receipt.ReceiptChecker;
+import org.mixvote.client.receipt.ReceiptStatus;
 import org.mixvote.client.statement.AnswerBody;
 import org.mixvote.client.statement.CredentialRecord;
 import org.mixvote.client.statement.CredentialStatement;
@@ -30,6 +32,9 @@ import org.mixvote.client.voting.VoterClient;
 import org.mixvote.common.Hash;
 import org.mixvote.common.VerificationException;
 import org.mixvote.election.entry.Reschedule;
+import org.mixvote.election.entry.RevocationReason;
+import org.mixvote.election.state.ballots.LoggedRevocation;
+import org.mixvote.election.testing.TestElection;
 import org.mixvote.tlog.LogIdentity;
 import org.mixvote.tlog.checkpoint.CheckpointVerifier;
 import org.mixvote.transport.Futures;
@@ -37,7 +42,7 @@ import org.mixvote.transport.http.HttpEndpoint;
 import org.mixvote.transport.http.Response;
 import org.mixvote.transport.http.RouteHandler;
 
-/** Replica 0 of 4 collects statements and status signatures. Its successor forges both. */
+/** Tests the statements and the signed status that one real replica serves. */
 @Timeout(300)
 class CollectedAnswersTest {
   private static final int MAXIMUM_BYTE_COUNT = 65_536;
@@ -46,7 +51,7 @@ class CollectedAnswersTest {
   @TempDir private Path directory;
 
   @Test
-  void oneReplicaServesWhatTwoHaveSigned() throws IOException {
+  void collectsSignaturesAlthoughItsSuccessorForgesThem() throws IOException {
     try (LocalElection local = new LocalElection(directory, 4)) {
       local.startReplica(0);
       local.startReplica(1, Optional.empty(), Optional.empty(), createForger());
@@ -65,12 +70,7 @@ class CollectedAnswersTest {
       assertThat(forgeryCount).hasPositiveValue();
       assertRefusesAlteredStatus(fetchStatus(collector), identity);
 
-      byte[] close = local.getElection().signReschedule(new Reschedule(0, 0, 0)).toEntry();
-      waitUntil(
-          () ->
-              LocalElection.getError(
-                  collector.post("/v1/entries", close, MAXIMUM_BYTE_COUNT, TIMEOUT)),
-          "none"::equals);
+      submitEntry(collector, local.getElection().signReschedule(new Reschedule(0, 0, 0)).toEntry());
       LogStatus finished = waitForStatus(collector, identity, status -> status.result() != null);
       assertThat(finished.result()).hasFieldOrPropertyWithValue("countedBallotCount", 1L);
       assertThat(waitForStatus(local.openEndpoint(3), identity, status -> status.result() != null))
@@ -78,6 +78,58 @@ class CollectedAnswersTest {
       others.forEach(Replica::close);
       assertThat(fetchStatus(collector).verifyStatus(identity)).contains(finished);
     }
+  }
+
+  @Test
+  void statesARevocationAndACancellation() throws IOException {
+    try (LocalElection local =
+        new LocalElection(
+            directory,
+            1,
+            40,
+            builder -> builder.setRuleSettings(TestElection.VERSION_4_COMMITMENT_RULE_SETTINGS))) {
+      local.startReplica(0);
+      local.startMixer();
+      TestElection election = local.getElection();
+      HttpEndpoint replica = local.openEndpoint(0);
+      VoterClient client = local.connectClient();
+      BallotReceipt receipt = LocalElection.saveBallot(client, local.buildBallot(client, 7, 1));
+      byte[] entry = election.createRevocation(8, 0, RevocationReason.INELIGIBLE).toEntry();
+      submitEntry(replica, entry);
+
+      LoggedRevocation revocation =
+          client.fetchCredential(8, TIMEOUT).join().credential().getRevocation().orElseThrow();
+      assertThat(revocation.reason()).isEqualTo(RevocationReason.INELIGIBLE);
+      LogIdentity identity = election.getManifest().getLogIdentity();
+      assertThat(
+              AnswerBody.fromResponse(
+                      replica
+                          .get("/v1/receipts/" + revocation.logIndex(), MAXIMUM_BYTE_COUNT, TIMEOUT)
+                          .join())
+                  .parseReceipt(identity)
+                  .getEntry())
+          .isEqualTo(entry);
+      assertThatThrownBy(() -> local.buildBallot(client, 8, 1))
+          .hasMessageContainingAll(
+              "voter.revoked", "ineligible", "log index " + revocation.logIndex());
+
+      submitEntry(replica, election.signCancellation("Order 17").toEntry());
+      assertThat(new ReceiptChecker(client).checkReceipt(receipt, TIMEOUT).join().status())
+          .isEqualTo(ReceiptStatus.CANCELLED);
+      assertThatThrownBy(() -> local.buildBallot(client, 9, 1))
+          .hasMessageContaining("the election was cancelled");
+      LogStatus status = waitForStatus(replica, identity, candidate -> candidate.result() != null);
+      assertThat(status.result()).hasFieldOrPropertyWithValue("outcome", "cancelled");
+      assertThat(status.cancellation()).hasFieldOrPropertyWithValue("reason", "Order 17");
+      assertThat(status.rollChanges().ineligibleCount()).isEqualTo(1);
+    }
+  }
+
+  private static void submitEntry(HttpEndpoint replica, byte[] entry) throws IOException {
+    waitUntil(
+        () ->
+            LocalElection.getError(replica.post("/v1/entries", entry, MAXIMUM_BYTE_COUNT, TIMEOUT)),
+        "none"::equals);
   }
 
   private static void assertCollectsStatements(

@@ -17,6 +17,7 @@ import java.util.Iterator;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.UnaryOperator;
 import org.mixvote.client.voting.BallotReceipt;
 import org.mixvote.client.voting.CastOutcome;
 import org.mixvote.client.voting.VoterClient;
@@ -24,6 +25,7 @@ import org.mixvote.client.voting.VoterSession;
 import org.mixvote.common.PortAllocator;
 import org.mixvote.crypto.ballot.Ballot;
 import org.mixvote.crypto.ballot.BallotDraft;
+import org.mixvote.election.manifest.ManifestBuilder;
 import org.mixvote.election.participant.Address;
 import org.mixvote.election.participant.AddressBook;
 import org.mixvote.election.participant.MixerAddresses;
@@ -57,6 +59,12 @@ final class LocalElection implements AutoCloseable {
   }
 
   LocalElection(Path directory, int replicaCount, int rollSize) throws IOException {
+    this(directory, replicaCount, rollSize, UnaryOperator.identity());
+  }
+
+  LocalElection(
+      Path directory, int replicaCount, int rollSize, UnaryOperator<ManifestBuilder> customizer)
+      throws IOException {
     OffsetDateTime now = OffsetDateTime.now(ZoneOffset.UTC).truncatedTo(ChronoUnit.SECONDS);
     this.directory = directory;
     election =
@@ -65,7 +73,8 @@ final class LocalElection implements AutoCloseable {
             1,
             rollSize,
             builder ->
-                builder
+                customizer
+                    .apply(builder)
                     .setRehearsal(true)
                     .setMinimumBallotCount(1)
                     .setRevoteIntervalMs(600_000)

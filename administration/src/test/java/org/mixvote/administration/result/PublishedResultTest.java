@@ -1,6 +1,7 @@
 package org.mixvote.administration.result;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.io.IOException;
@@ -40,6 +41,15 @@ class PublishedResultTest {
   private ObjectNode version1Export;
   private String unfinishedCheckpoint;
   private boolean hasLateFalsePlaintexts;
+
+  @Test
+  void namesThePublicPagesSummaryAsSuch() throws IOException {
+    Path file =
+        Files.writeString(
+            directory.resolve("summary.json"), "{\"format_version\": 1, \"tally\": {}}");
+    assertThatThrownBy(() -> PublishedResult.readFile(file))
+        .hasMessageContaining("the public page's summary");
+  }
 
   @Test
   void comparesEveryKeyOfVersion1() throws IOException {

@@ -3,6 +3,7 @@ package org.mixvote.cli.observer;
 import java.time.Duration;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
+import java.util.Objects;
 import java.util.Set;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
@@ -11,6 +12,8 @@ import org.mixvote.cli.TallyText;
 import org.mixvote.client.status.ElectionStatus;
 import org.mixvote.election.manifest.Manifest;
 import org.mixvote.election.participant.TrusteeId;
+import org.mixvote.election.state.ballots.RollChanges;
+import org.mixvote.election.state.time.Cancellation;
 
 /** A status document in words, with the names of the operators concerned. */
 record StatusReport(Manifest manifest, ElectionStatus status) {
@@ -35,6 +38,7 @@ record StatusReport(Manifest manifest, ElectionStatus status) {
                 "Turnout",
                 "%s of %s voters, with %s ballots"
                     .formatted(turnout.voterCount(), turnout.rollSize(), turnout.ballotCount()))
+            + formatOrders()
             + health.formatNodeProblems()
             + formatProblemNodes()
             + health.formatMargins()
@@ -54,6 +58,25 @@ record StatusReport(Manifest manifest, ElectionStatus status) {
             + formatRow("Outcome", result.outcome())
             + "\n"
             + TallyText.formatTally(result.tally());
+  }
+
+  private String formatOrders() {
+    RollChanges changes = Objects.requireNonNullElse(status.rollChanges(), RollChanges.NONE);
+    Cancellation cancellation = status.cancellation();
+    return (changes.equals(RollChanges.NONE)
+            ? ""
+            : formatRow(
+                "Roll",
+                "%s reissues, %s revocations for paper, %s as ineligible"
+                    .formatted(
+                        changes.reissueCount(), changes.paperCount(), changes.ineligibleCount())))
+        + (cancellation == null
+            ? ""
+            : formatRow(
+                "Cancelled",
+                formatTime(cancellation.timeMs())
+                    + ": "
+                    + cancellation.reason().replaceAll("\\p{Cc}", " ")));
   }
 
   private String formatProblemNodes() {

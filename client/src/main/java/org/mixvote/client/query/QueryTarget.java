@@ -10,6 +10,7 @@ import org.mixvote.transport.http.HttpStatusException;
 /** The attempts of one query on one replica. Guarded by the lock of its {@link ReplicaQuery}. */
 final class QueryTarget {
   private static final Duration MINIMUM_RETRY_DELAY = Duration.ofMillis(100);
+  private static final Duration MAXIMUM_RETRY_AFTER = Duration.ofSeconds(10);
 
   /** The order in which a query tries replicas. */
   enum Preference {
@@ -118,6 +119,8 @@ final class QueryTarget {
         now
             + error
                 .flatMap(HttpStatusException::getRetryAfter)
+                .map(
+                    delay -> delay.compareTo(MAXIMUM_RETRY_AFTER) > 0 ? MAXIMUM_RETRY_AFTER : delay)
                 .orElse(MINIMUM_RETRY_DELAY)
                 .toNanos();
     // A 4xx status concerns this request, not the replica's health.

@@ -28,11 +28,13 @@ public interface BallotLookup {
   /**
    * Looks up the current ballot of the voter who holds {@code key}, in any stage of the polls.
    *
-   * @throws VerificationException {@code voter.not_on_roll} or {@code receipt.absent}
+   * @throws VerificationException {@code voter.not_on_roll}, {@code voter.revoked} or {@code
+   *     receipt.absent}
    */
   default CurrentBallot findCurrentBallot(int rollIndex, CredentialKey key) throws IOException {
     CredentialView view = readCredential(rollIndex);
     view.requireKey(rollIndex, key);
+    view.requireNoRevocation(rollIndex);
     if (view.credential().getCurrentBallot().isEmpty()) {
       return new CurrentBallot(view.pollState(), Optional.empty());
     }

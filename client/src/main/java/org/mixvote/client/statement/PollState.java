@@ -22,7 +22,8 @@ public record PollState(Stage stage, Optional<Point> electionKey) {
           Stage.CLOSED,
           Stage.COUNTED,
           Stage.NOT_COUNTED,
-          Stage.SUSPENDED, Stage.CANCELLED);
+          Stage.SUSPENDED,
+          Stage.CANCELLED);
 
   /** The progress of the election. */
   public enum Stage {
@@ -47,11 +48,12 @@ public record PollState(Stage stage, Optional<Point> electionKey) {
           case VOTING -> Stage.OPEN;
           case SUSPENDED -> Stage.SUSPENDED;
           case MIXING, EMBARGOED, DECRYPTION -> Stage.CLOSED;
-          case FINISHED -> switch (snapshot.getOutcome().orElseThrow()) {
-case CERTIFIED -> Stage.COUNTED;
-case TOO_FEW_BALLOTS -> Stage.NOT_COUNTED;
-case CANCELLED -> Stage.CANCELLED;
-};
+          case FINISHED ->
+              switch (snapshot.getOutcome().orElseThrow()) {
+                case CERTIFIED -> Stage.COUNTED;
+                case TOO_FEW_BALLOTS -> Stage.NOT_COUNTED;
+                case CANCELLED -> Stage.CANCELLED;
+              };
         };
     return new PollState(
         stage, snapshot.schedule().hasOpened() ? snapshot.getElectionKey() : Optional.empty());

@@ -1,7 +1,5 @@
 package org.mixvote.client.status;
 
-import org.mixvote.election.state.ballots.RollChanges;
-import org.mixvote.election.state.time.Cancellation;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
@@ -9,6 +7,8 @@ import org.mixvote.election.json.Json;
 import org.mixvote.election.participant.Role;
 import org.mixvote.election.participant.TrusteeId;
 import org.mixvote.election.result.NamedTally;
+import org.mixvote.election.state.ballots.RollChanges;
+import org.mixvote.election.state.time.Cancellation;
 
 /**
  * One replica's view of the election, for display. It is not signed, so nothing may rely on it for
@@ -95,7 +95,10 @@ public record ElectionStatus(
   /** The nodes that are awaited, and what happens next. */
   public record Waiting(List<Node> nodes, long sinceTimeMs, String nextStep) {}
 
-  /** The outcome, {@code certified}, {@code too_few_ballots} or {@code cancelled}, with the totals by question id. */
+  /**
+   * The outcome, {@code certified}, {@code too_few_ballots} or {@code cancelled}, with the totals
+   * by question id.
+   */
   public record Result(
       String outcome,
       long countedBallotCount,

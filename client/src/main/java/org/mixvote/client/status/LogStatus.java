@@ -1,7 +1,5 @@
 package org.mixvote.client.status;
 
-import org.mixvote.election.state.ballots.RollChanges;
-import org.mixvote.election.state.time.Cancellation;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.mixvote.client.status.ElectionStatus.CascadeStep;
@@ -9,6 +7,8 @@ import org.mixvote.client.status.ElectionStatus.Node;
 import org.mixvote.client.status.ElectionStatus.Result;
 import org.mixvote.client.status.ElectionStatus.TrusteeStatus;
 import org.mixvote.common.Hash;
+import org.mixvote.election.state.ballots.RollChanges;
+import org.mixvote.election.state.time.Cancellation;
 
 /**
  * The part of the status that is a function of the first {@code logSize} entries, so that replicas

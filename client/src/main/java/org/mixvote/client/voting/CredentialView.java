@@ -1,7 +1,6 @@
 package org.mixvote.client.voting;
 
 import java.time.Instant;
-import org.mixvote.election.state.ballots.LoggedRevocation;
 import java.util.Arrays;
 import org.mixvote.client.statement.CredentialRecord;
 import org.mixvote.client.statement.CredentialStatement;
@@ -9,6 +8,7 @@ import org.mixvote.client.statement.PollState;
 import org.mixvote.common.VerificationException;
 import org.mixvote.crypto.credential.CredentialKey;
 import org.mixvote.election.manifest.Manifest;
+import org.mixvote.election.state.ballots.LoggedRevocation;
 
 /** The state of the polls and of one credential, from f + 1 replicas or a finished log. */
 public record CredentialView(PollState pollState, CredentialRecord credential) {
@@ -46,7 +46,11 @@ public record CredentialView(PollState pollState, CredentialRecord credential) {
       throw new VerificationException(
           "voter.revoked",
           "the codes of roll index %s were revoked at %s with the reason %s, by the entry at log index %s"
-              .formatted(rollIndex, Instant.ofEpochMilli(revocation.timeMs()), revocation.reason(), revocation.logIndex()));
+              .formatted(
+                  rollIndex,
+                  Instant.ofEpochMilli(revocation.timeMs()),
+                  revocation.reason(),
+                  revocation.logIndex()));
     }
   }
 }

@@ -1,19 +1,18 @@
 package org.mixvote.replica.page;
 
-import java.time.ZoneOffset;
-import java.time.ZonedDateTime;
-import java.time.format.DateTimeFormatter;
-import java.util.concurrent.atomic.AtomicReference;
-import org.mixvote.election.manifest.Manifest;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.io.IOException;
 import java.net.URI;
 import java.nio.file.Path;
+import java.time.ZoneOffset;
+import java.time.ZonedDateTime;
+import java.time.format.DateTimeFormatter;
 import java.util.Base64;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Supplier;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -22,6 +21,7 @@ import org.mixvote.common.Hash;
 import org.mixvote.common.MalformedDataException;
 import org.mixvote.election.json.DocumentFiles;
 import org.mixvote.election.json.Json;
+import org.mixvote.election.manifest.Manifest;
 import org.mixvote.transport.http.CompressedDocument;
 import org.mixvote.transport.http.RequestLimit;
 import org.mixvote.transport.http.Response;
@@ -42,7 +42,8 @@ public final class VotingPage {
   private static final int MAXIMUM_REQUEST_COUNT_PER_CLIENT = 64;
   private static final int FORMAT_VERSION = 1;
 
-  private record HostConfiguration(int formatVersion, Hash electionId, List<String> replicas, String manifest) {}
+  private record HostConfiguration(
+      int formatVersion, Hash electionId, List<String> replicas, String manifest) {}
 
   private record ServedConfiguration(List<URI> replicaUrls, CompressedDocument document) {}
 
@@ -87,15 +88,22 @@ public final class VotingPage {
           return CompletableFuture.completedFuture(
               document.selectResponse(request).withHeader("content-security-policy", policy));
         };
-    AtomicReference<ServedConfiguration> served = new AtomicReference<>(buildConfiguration(manifest, List.of()));
+    AtomicReference<ServedConfiguration> served =
+        new AtomicReference<>(buildConfiguration(manifest, List.of()));
     RouteHandler configurationHandler =
         request -> {
           List<URI> urls = replicaUrls.get();
           ServedConfiguration configuration =
-              served.updateAndGet(previous -> previous.replicaUrls().equals(urls) ? previous : buildConfiguration(manifest, urls));
+              served.updateAndGet(
+                  previous ->
+                      previous.replicaUrls().equals(urls)
+                          ? previous
+                          : buildConfiguration(manifest, urls));
           // The page judges a status's age by its host's clock.
-          String date = DateTimeFormatter.RFC_1123_DATE_TIME.format(ZonedDateTime.now(ZoneOffset.UTC));
-          return CompletableFuture.completedFuture(configuration.document().selectResponse(request).withHeader("date", date));
+          String date =
+              DateTimeFormatter.RFC_1123_DATE_TIME.format(ZonedDateTime.now(ZoneOffset.UTC));
+          return CompletableFuture.completedFuture(
+              configuration.document().selectResponse(request).withHeader("date", date));
         };
     RequestLimit limit =
         new RequestLimit("voting_page", MAXIMUM_REQUEST_COUNT, MAXIMUM_REQUEST_COUNT_PER_CLIENT);
@@ -106,8 +114,17 @@ public final class VotingPage {
   }
 
   private static ServedConfiguration buildConfiguration(Manifest manifest, List<URI> replicaUrls) {
-    HostConfiguration configuration = new HostConfiguration(FORMAT_VERSION, manifest.getElectionId(), replicaUrls.stream().map(URI::toString).toList(), new String(manifest.toBytes(), UTF_8));
-    return new ServedConfiguration(replicaUrls, new CompressedDocument(Response.ofJson(Json.encodePretty(configuration)).withHeader("cache-control", "no-store")));
+    HostConfiguration configuration =
+        new HostConfiguration(
+            FORMAT_VERSION,
+            manifest.getElectionId(),
+            replicaUrls.stream().map(URI::toString).toList(),
+            new String(manifest.toBytes(), UTF_8));
+    return new ServedConfiguration(
+        replicaUrls,
+        new CompressedDocument(
+            Response.ofJson(Json.encodePretty(configuration))
+                .withHeader("cache-control", "no-store")));
   }
 
   /** A browser ignores a script or style whose hash is not in {@code policy}. */
