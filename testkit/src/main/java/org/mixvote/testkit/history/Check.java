@@ -2,14 +2,16 @@ package org.mixvote.testkit.history;
 
 /** Every kind of violation, with the promise that it breaks. */
 enum Check {
-  RECEIPT_INVALID("P1", "the receipt does not prove the sent ballot into its checkpoint"),
-  SAVED_BALLOT_LOST("P1", "the final log lacks the saved ballot at the receipt's index"),
+  RECEIPT_INVALID("P1", "the receipt does not prove the sent entry into its checkpoint"),
+  SAVED_BALLOT_LOST("P1", "the final log lacks the saved entry at the receipt's index"),
   BALLOT_NOT_SENT("P1", "no client sent this ballot"),
   BALLOT_CREDENTIAL("P1", "the ballot's key is not that of its roll index"),
   BALLOT_SIGNATURE("P1", "the credential's signature is invalid"),
   REISSUE_UNAUTHORIZED("P1", "the reissue lacks a registrar's signature or proof"),
   REISSUE_INVALID("P1", "the reissue follows the close, replaces another key, or reuses one"),
   REISSUE_LIMIT_EXCEEDED("P1", "the roll index has already had 15 reissues"),
+  ROLL_CHANGE_NOT_SENT("P1", "no registrar sent this reissue or revocation"),
+  REFUSED_ROLL_CHANGE_LOGGED("P1", "the reissue or revocation was refused, but is in the log"),
   REVOCATION_UNAUTHORIZED("P1", "the revocation lacks a registrar's signature"),
   REVOCATION_INVALID(
       "P1", "the revocation is unknown to this version, follows the close, or names another key"),

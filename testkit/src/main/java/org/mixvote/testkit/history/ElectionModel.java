@@ -3,8 +3,6 @@ package org.mixvote.testkit.history;
 import static java.util.Map.entry;
 
 import java.io.ByteArrayOutputStream;
-import java.nio.ByteBuffer;
-import java.util.Arrays;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -22,13 +20,11 @@ import org.mixvote.testkit.history.format.Entry;
 import org.mixvote.testkit.history.format.Fields;
 import org.mixvote.testkit.history.format.Group;
 import org.mixvote.testkit.history.format.Trustee;
-import org.mixvote.testkit.history.proof.SigmaProofs;
 
 /** The state that the final log implies. Replaying it reports the entries that break a promise. */
 final class ElectionModel {
   static final int CIPHERTEXT_OFFSET = 69;
   private static final int REVOTE_BURST_SIZE = 20;
-  private static final int MAXIMUM_REISSUE_COUNT = 15;
 
   final Archive archive;
   final CascadeModel cascade;
@@ -44,10 +40,8 @@ final class ElectionModel {
   private final Violations violations;
   private final ScheduleModel schedule;
   private final Map<String, CeremonyModel> ceremonies = new HashMap<>();
-  private final byte[] credentialKeys;
+  private final RollModel roll;
   private final Set<String> ephemeralKeys = new HashSet<>();
-  private final Map<Integer, Set<ECPoint>> replacedKeysByVoter = new HashMap<>();
-  private final Set<Integer> revokedVoters = new HashSet<>();
   private final Map<Integer, Long> nextRevoteTimesByVoter = new HashMap<>();
   private byte[] input = new byte[0];
   private String inputHash = "";
@@ -56,8 +50,8 @@ final class ElectionModel {
     this.archive = archive;
     this.violations = violations;
     cascade = new CascadeModel(archive, violations);
-    credentialKeys = archive.readBlob(archive.manifest.requiredAt("/roll/hash").asText());
     schedule = new ScheduleModel(archive, violations);
+    roll = new RollModel(archive, schedule, violations);
     for (String role : List.of(Trustee.MIXER, Trustee.REPLICA)) {
       ceremonies.put(role, new CeremonyModel(archive, role, schedule, violations));
     }
@@ -89,18 +83,23 @@ final class ElectionModel {
     return listHash.equals(inputHash) ? input : archive.readBlob(listHash);
   }
 
-  /** Tells whether {@code code} is true of a well-formed {@code ballot} at the end of the log. */
-  boolean isRefusalJustified(Entry ballot, String code) {
-    Fields body = ballot.openBody();
+  /** Tells whether {@code code} is true of a ballot or roll change at the end of the log. */
+  boolean isRefusalJustified(Entry entry, String code) {
+    Fields body = entry.openBody();
     int voter = body.readInteger(4);
     ECPoint key = body.readPoint();
     Entry current = currentBallots.get(voter);
+    boolean isBallot = entry.getType() == Entry.BALLOT;
     return switch (code) {
       case "polls_closed" -> schedule.closed;
-      case "already_voted" -> current != null && !isRevotingAllowed();
-      case "stale_replaced_hash" -> current != null && !body.readHash().equals(current.computeId());
-      case "revoked_credential" -> replacedKeysByVoter.getOrDefault(voter, Set.of()).contains(key);
-      case "revoked_index" -> revokedVoters.contains(voter);
+      case "already_voted" ->
+          current != null
+              && (isBallot ? !isRevotingAllowed() : entry.getType() == Entry.REVOCATION);
+      case "stale_replaced_hash" ->
+          isBallot && current != null && !body.readHash().equals(current.computeId());
+      case "revoked_credential" -> roll.isReplacedKey(voter, key);
+      case "revoked_index" -> roll.isRevoked(voter);
+      case "limit_reached" -> entry.getType() == Entry.REISSUE && roll.isAtReissueLimit(voter);
       case "not_on_roll" -> voter >= archive.getRollSize();
       default -> false;
     };
@@ -129,8 +128,8 @@ final class ElectionModel {
     switch (entry.getType()) {
       case Entry.TICK -> applyTick(entry);
       case Entry.BALLOT -> applyBallot(entry);
-      case Entry.REISSUE -> applyReissue(entry);
-      case Entry.REVOCATION -> applyRevocation(entry);
+      case Entry.REISSUE -> roll.applyReissue(entry);
+      case Entry.REVOCATION -> roll.applyRevocation(entry, currentBallots::containsKey);
       case Entry.CANCELLATION -> applyCancellation(entry);
       case Entry.RESCHEDULE -> schedule.applyReschedule(entry);
       case Entry.CLOSE_CONFIRMATION -> schedule.applyCloseConfirmation(entry);
@@ -237,19 +236,16 @@ final class ElectionModel {
         schedule.admitsBallots() && areKeysConfirmed(), Check.BALLOT_OUTSIDE_POLLS, ballot);
     Fields body = ballot.openBody();
     int voter = body.readInteger(4);
-    violations.require(!revokedVoters.contains(voter), Check.REVOKED_INDEX_USED, ballot);
-    violations.require(
-        Arrays.equals(
-            body.readBytes(Group.POINT_SIZE), openCredentialKey(voter).readBytes(Group.POINT_SIZE)),
-        Check.BALLOT_CREDENTIAL,
-        ballot);
+    roll.checkCredential(ballot);
     byte[] ephemeralKey =
         ballot.openBody().skipBytes(CIPHERTEXT_OFFSET).readBytes(Group.POINT_SIZE);
     violations.require(ephemeralKeys.add(Bytes.toHex(ephemeralKey)), Check.BALLOT_COPIED, ballot);
     Entry replaced =
         schedule.closed ? currentBallots.get(voter) : currentBallots.put(voter, ballot);
     violations.require(
-        body.readHash().equals(replaced == null ? "0".repeat(64) : replaced.computeId())
+        body.skipBytes(Group.POINT_SIZE)
+                .readHash()
+                .equals(replaced == null ? "0".repeat(64) : replaced.computeId())
             && (replaced == null || isRevotingAllowed()),
         Check.BALLOT_REPLACEMENT,
         ballot);
@@ -266,49 +262,5 @@ final class ElectionModel {
         Check.REVOTE_RATE_EXCEEDED,
         revote);
     nextRevoteTimesByVoter.put(voter, Math.max(nextTimeMs, schedule.boardTimeMs) + intervalMs);
-  }
-
-  private Fields openCredentialKey(int voter) {
-    return new Fields(credentialKeys).skipBytes(voter * Group.POINT_SIZE);
-  }
-
-  private void applyRevocation(Entry revocation) {
-    Fields body = revocation.openBody();
-    int voter = body.readInteger(4);
-    violations.require(revokedVoters.add(voter), Check.REVOKED_INDEX_USED, revocation);
-    violations.require(
-        !currentBallots.containsKey(voter), Check.REVOCATION_AFTER_BALLOT, revocation);
-    violations.require(
-        archive.rules.hasCourtOrders()
-            && !schedule.closed
-            && voter < archive.getRollSize()
-            && body.readPoint().equals(openCredentialKey(voter).readPoint())
-            && body.readInteger(1) <= 1,
-        Check.REVOCATION_INVALID,
-        revocation);
-  }
-
-  private void applyReissue(Entry reissue) {
-    Fields body = reissue.openBody();
-    int voter = body.readInteger(4);
-    violations.require(!revokedVoters.contains(voter), Check.REVOKED_INDEX_USED, reissue);
-    ECPoint replacedKey = body.readPoint();
-    ECPoint key = Group.CURVE.getInfinity();
-    for (int count = body.readInteger(4); count > 0; count--) {
-      key = key.add(body.readPoint());
-      body.skipBytes(SigmaProofs.SCHNORR_SIZE + Ed25519.SIGNATURE_SIZE);
-    }
-    Set<ECPoint> replacedKeys = replacedKeysByVoter.computeIfAbsent(voter, _ -> new HashSet<>());
-    replacedKeys.add(replacedKey);
-    violations.require(
-        replacedKeys.size() <= MAXIMUM_REISSUE_COUNT, Check.REISSUE_LIMIT_EXCEEDED, reissue);
-    violations.require(
-        !schedule.closed
-            && replacedKey.equals(openCredentialKey(voter).readPoint())
-            && !key.isInfinity()
-            && !replacedKeys.contains(key),
-        Check.REISSUE_INVALID,
-        reissue);
-    ByteBuffer.wrap(credentialKeys).put(voter * Group.POINT_SIZE, Group.encodePoints(List.of(key)));
   }
 }

@@ -41,9 +41,16 @@ final class VoterChecker {
    * {@code markingVoters} has none, which makes it invalid.
    */
   List<List<Integer>> checkHistory(Path file, Set<Integer> markingVoters) throws IOException {
+    RollChangeChecker rollChanges = new RollChangeChecker(election, log, violations);
     if (Files.exists(file)) {
-      EventFile.readEvents(file, this::checkEvent);
+      EventFile.readEvents(
+          file,
+          event -> {
+            checkEvent(event);
+            rollChanges.checkEvent(event);
+          });
     }
+    rollChanges.checkCompleteness(outcomeEpochTimeMs != Long.MAX_VALUE);
     for (int row : unresolvedRows) {
       violations.require(outcomeEpochTimeMs == Long.MAX_VALUE, Check.CAST_UNRESOLVED, "row " + row);
     }

@@ -144,6 +144,8 @@ class HistoryCheckerTest {
         "EMBARGO_EXTENSION_INVALID",
         "DECRYPTION_UNDER_EMBARGO",
         "DEAL_AFTER_CONFIRMATION",
+        "ROLL_CHANGE_NOT_SENT",
+        "REFUSED_ROLL_CHANGE_LOGGED",
         "REVOCATION_UNAUTHORIZED",
         "REVOCATION_INVALID",
         "REVOCATION_AFTER_BALLOT",
@@ -243,7 +245,9 @@ class HistoryCheckerTest {
           DECRYPTION_UNDER_EMBARGO,
           DEAL_AFTER_CONFIRMATION ->
           throw new AssertionError("EntryCheckerTest causes this violation");
-      case REVOCATION_UNAUTHORIZED,
+      case ROLL_CHANGE_NOT_SENT,
+          REFUSED_ROLL_CHANGE_LOGGED,
+          REVOCATION_UNAUTHORIZED,
           REVOCATION_INVALID,
           REVOCATION_AFTER_BALLOT,
           REVOKED_INDEX_USED,

@@ -5,7 +5,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.Base64;
 import java.util.List;
+import java.util.Set;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.mixvote.election.entry.ElectionEntry;
@@ -17,6 +19,7 @@ import org.mixvote.election.participant.TrusteeId;
 import org.mixvote.election.testing.ElectionDriver;
 import org.mixvote.election.testing.PlaceholderMessages;
 import org.mixvote.election.testing.TestElection;
+import org.mixvote.testkit.history.format.Archive;
 import org.mixvote.testkit.history.format.Trustee;
 
 /** Ends valid logs with correctly signed entries that manifest version 4 forbids. */
@@ -66,6 +69,28 @@ class Version4RulesTest {
     assertThat(findViolations(createRevocation(0, 0))).containsExactly("revocation_after_ballot");
     driver.closePolls();
     assertThat(findViolations(createRevocation(1, 0))).containsExactly("revocation_invalid");
+  }
+
+  @Test
+  void historyAccountsForEveryRollChange() throws IOException {
+    driver.completeCeremony();
+    driver.openPolls();
+    driver.castBallot(0, 1);
+    ElectionEntry logged = createRevocation(1, 0);
+    ElectionEntry refused = createRevocation(0, 0);
+    driver.appendEntry(logged);
+    String send = formatSend(1, logged);
+    String refusal = "{'event': 'change_refused', 'row': 2, 'codes': ['not_on_roll', '%s']}";
+
+    assertThat(checkHistory(send, formatSend(2, refused), refusal.formatted("already_voted")))
+        .isEmpty();
+    assertThat(checkHistory(send, formatSend(2, refused), refusal.formatted("revoked_index")))
+        .containsExactly("refusal_unjustified");
+    assertThat(checkHistory(formatSend(2, logged), refusal.formatted("revoked_index")))
+        .containsExactly("refused_roll_change_logged");
+    assertThat(checkHistory()).containsExactly("roll_change_not_sent");
+    assertThat(checkHistory(send, "{'event': 'outcome_reached', 'time_us': 0}"))
+        .containsExactly("cast_unresolved");
   }
 
   @Test
@@ -175,6 +200,25 @@ class Version4RulesTest {
     byte[] bytes = entry.toEntry();
     bytes[bytes.length - 1] ^= 1;
     return bytes;
+  }
+
+  private static String formatSend(int row, ElectionEntry change) {
+    return "{'event': 'change_send', 'row': %s, 'entry': '%s'}"
+        .formatted(row, Base64.getEncoder().encodeToString(change.toEntry()));
+  }
+
+  /** Voter 0's ballot needs no event. In {@code events}, apostrophes stand for quotation marks. */
+  private List<String> checkHistory(String... events) throws IOException {
+    files.writeFile("history.jsonl", String.join("\n", events).replace('\'', '"').getBytes(UTF_8));
+    Archive archive = files.writeArchive(ELECTION, driver.getLog());
+    Violations violations = new Violations();
+    var _ =
+        new VoterChecker(
+                new ElectionModel(archive, violations),
+                new LogChecker(archive, violations),
+                violations)
+            .checkHistory(files.directory().resolve("history.jsonl"), Set.of(0));
+    return violations.toList().stream().map(Violation::check).toList();
   }
 
   private void closeWithBallot() {
