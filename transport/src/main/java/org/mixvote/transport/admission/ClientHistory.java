@@ -49,7 +49,7 @@ final class ClientHistory {
             case OTHER -> VISITOR_STATE;
           };
       slots[getSlotIndex(hash)] =
-          ((int) hash & FINGERPRINT_MASK) | getTick() << STATE_BIT_COUNT | nextState;
+          ((int) hash & FINGERPRINT_MASK) | (getTick() << STATE_BIT_COUNT) | nextState;
     }
   }
 
@@ -71,7 +71,7 @@ final class ClientHistory {
   }
 
   private int getSlotIndex(long hash) {
-    return (int) ((hash >>> Integer.SIZE) * slots.length >>> Integer.SIZE);
+    return (int) (((hash >>> Integer.SIZE) * slots.length) >>> Integer.SIZE);
   }
 
   private int getTick() {

@@ -31,7 +31,7 @@ public final class NativeTls {
       // TLS 1.3 resumes with tickets, which need no cache.
       return new DefaultSslContextFactory(
           SslProvider.OPENSSL, /* sslSessionCacheEnabled= */ false) {
-        /** Without the cache, each handshake encodes and parses the chain and the key. */
+        // Without the cache, each handshake encodes and parses the chain and the key.
         @Override
         public SslContextFactory keyMananagerFactory(KeyManagerFactory keys) {
           return super.keyMananagerFactory(new OpenSslCachingX509KeyManagerFactory(keys));
