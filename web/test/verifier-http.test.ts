@@ -38,9 +38,11 @@ test("refuses missing, forbidden and oversized responses, also after decompressi
 
 test("verifies a mirror that redirects to a compressing store behind a cache", async (context) => {
   const revalidatedPaths = new Set<string>();
+  const paths: string[] = [];
   const userAgents = new Set<string | undefined>();
   const storeUrl = await startServer(context, ({ url, headers }, response) => {
     if (headers["cache-control"] === "no-cache") revalidatedPaths.add(url!);
+    paths.push(url!);
     userAgents.add(headers["user-agent"]);
     response
       .writeHead(200, { "content-encoding": "gzip" })
@@ -52,6 +54,12 @@ test("verifies a mirror that redirects to a compressing store behind a cache", a
   const { status, stderr } = await verifyMirror(url);
   assert.equal(status, 0, stderr);
   assert.deepEqual([...revalidatedPaths], ["/checkpoint"]);
+  assert.deepEqual(
+    paths.sort(),
+    Object.keys(FILES)
+      .map((path) => `/${path}`)
+      .sort(),
+  );
   const { version } = JSON.parse(await readFile("package.json", "utf8"));
   assert.deepEqual([...userAgents], [`mixvote-verify/${version}`]);
 });

@@ -3,7 +3,7 @@ import assert from "node:assert/strict";
 import { test } from "node:test";
 import { hex } from "../src/protocol/encoding";
 import { hashLeaf } from "../src/protocol/merkle";
-import { readBlob } from "../src/verifier/board/blobs";
+import { BlobReader } from "../src/verifier/board/blob-reader";
 import { ElectionState } from "../src/verifier/state/election-state";
 import { getRollReference } from "../src/verifier/verify-board";
 import { loadSample, readSampleLog } from "./verifier/samples";
@@ -29,7 +29,10 @@ const ACCUSATIONS = "good-false-shard-refuted-plaintexts";
 
 async function prepareReplay(sampleName: string) {
   const { election, source, entries } = await readSampleLog(loadSample(sampleName));
-  const state = new ElectionState(election, await readBlob(source, getRollReference(election)));
+  const state = new ElectionState(
+    election,
+    await new BlobReader(source).readBlob(getRollReference(election)),
+  );
   const applyEntry = (entry: Uint8Array, logIndex: number) =>
     state.applyEntry(entry, { logIndex, entryHash: hex.encode(hashLeaf(entry)) });
   return { entries, state, applyEntry };

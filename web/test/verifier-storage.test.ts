@@ -3,7 +3,8 @@ import assert from "node:assert/strict";
 import { createHash } from "node:crypto";
 import { test } from "node:test";
 import { computeHash, concatBytes, encodeLabel, encodeUint, hex } from "../src/protocol/encoding";
-import { computeBlobId, encodeDimensions, openBlob } from "../src/verifier/board/blobs";
+import { BlobReader } from "../src/verifier/board/blob-reader";
+import { computeBlobId, encodeDimensions } from "../src/verifier/board/blobs";
 import { readByteRange } from "../src/verifier/board/records";
 import { ByteStringSet } from "../src/verifier/byte-string-set";
 import { findRepeatedKeys } from "../src/verifier/facts/roll";
@@ -37,7 +38,7 @@ function createBlob(recordCount: number) {
 
 test("a blob yields any range of bytes across its chunks", async () => {
   const { content, source, reference } = createBlob(5 * CHUNK_RECORD_COUNT + 7);
-  const blob = await openBlob(source, reference);
+  const blob = await new BlobReader(source).openBlob(reference);
   const boundary = RECORD_SIZE * CHUNK_RECORD_COUNT;
   const offsets = [0, 1, boundary - 1, boundary, boundary + 40, content.length - 1, content.length];
   for (const start of offsets) {
@@ -54,8 +55,10 @@ test("a blob yields any range of bytes across its chunks", async () => {
 test("a blob yields no record of a chunk that differs from its descriptor", async () => {
   const { chunks, source, reference } = createBlob(CHUNK_RECORD_COUNT + 2);
   chunks[1]![RECORD_SIZE]! ^= 1;
-  const blob = await openBlob(source, reference);
+  const blobs = new BlobReader(source);
+  const blob = await blobs.openBlob(reference);
   await blob.readRecords(0, CHUNK_RECORD_COUNT);
+  await assert.rejects(blobs.verifyBlob(reference), { check: "blob.chunk" });
   await assert.rejects(blob.readRecords(0, CHUNK_RECORD_COUNT + 1), { check: "blob.chunk" });
 });
 

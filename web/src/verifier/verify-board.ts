@@ -3,7 +3,8 @@ import { formatCheckpoint, MAXIMUM_NOTE_BYTE_COUNT, parseCheckpoint } from "../p
 import { decodeUtf8, hex, requireCheck, VerificationError } from "../protocol/encoding";
 import { POINT_BYTE_COUNT } from "../protocol/group";
 import { verifyArchiveFiles } from "./board/archive";
-import { type BlobReference, readBlob, verifyBlob } from "./board/blobs";
+import { BlobReader } from "./board/blob-reader";
+import type { BlobReference } from "./board/blobs";
 import { wrapRecords } from "./board/records";
 import type { BoardSource } from "./board/source";
 import { TiledLog } from "./board/tiled-log";
@@ -67,7 +68,8 @@ async function openLog(source: BoardSource, election: Election) {
 }
 
 async function readRoll(
-  { source, runner }: VerificationRequest,
+  runner: TaskRunner,
+  blobs: BlobReader,
   election: Election,
 ): Promise<Uint8Array> {
   const { size } = election.manifest.roll;
@@ -76,7 +78,7 @@ async function readRoll(
     "verifier.limit",
     `the roll size ${size} exceeds this verifier's limit of ${MAXIMUM_TERELIUS_WIKSTROM_ROLL_SIZE} for the Terelius-Wikström proof; use mixvote audit`,
   );
-  const roll = await readBlob(source, getRollReference(election));
+  const roll = await blobs.readBlob(getRollReference(election));
   const index = await findInvalidPoint(runner, wrapRecords(roll, POINT_BYTE_COUNT), {
     isIdentityAllowed: false,
   });
@@ -97,13 +99,13 @@ async function requireOutcome(
 }
 
 /** Returns the number of distinct blobs, with the roll. */
-async function verifyBlobs({ source, state, reportProgress }: TranscriptContext): Promise<number> {
-  const blobs = [getRollReference(state.election), ...state.storedBlobs];
-  for (const [index, blob] of blobs.entries()) {
-    await verifyBlob(source, blob);
-    reportProgress("blobs", index + 1, blobs.length);
+async function verifyBlobs({ blobs, state, reportProgress }: TranscriptContext): Promise<number> {
+  const references = [getRollReference(state.election), ...state.storedBlobs];
+  for (const [index, reference] of references.entries()) {
+    await blobs.verifyBlob(reference);
+    reportProgress("blobs", index + 1, references.length);
   }
-  return new Set(blobs.map(({ id }) => id)).size;
+  return new Set(references.map(({ id }) => id)).size;
 }
 
 async function runSteps(
@@ -112,6 +114,7 @@ async function runSteps(
   audited: Pick<Report, "checkpoint">,
 ) {
   const { source, receipts = [] } = request;
+  const blobs = new BlobReader(source);
   const election = await runStep(
     "manifest",
     () => readElection(request),
@@ -120,7 +123,7 @@ async function runSteps(
   );
   const roll = await runStep(
     "roll",
-    () => readRoll(request, election),
+    () => readRoll(request.runner, blobs, election),
     () => `the roll of ${election.manifest.roll.size} credentials matches the manifest`,
   );
   const { checkpoint, log } = await runStep(
@@ -133,7 +136,7 @@ async function runSteps(
   const state = new ElectionState(election, roll);
   const recorder = new FactsRecorder(state, roll);
   const { misconduct, reportMisconduct } = createMisconductList();
-  const context: TranscriptContext = { ...request, state, reportMisconduct };
+  const context: TranscriptContext = { ...request, blobs, state, reportMisconduct };
   await runStep(
     "log",
     () => replayLog(context, log, recorder),

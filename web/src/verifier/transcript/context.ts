@@ -1,4 +1,4 @@
-import type { BoardSource } from "../board/source";
+import type { BlobReader } from "../board/blob-reader";
 import type { Trustee } from "../election";
 import type { Failure, Misconduct } from "../failure";
 import type { ElectionState } from "../state/election-state";
@@ -7,7 +7,7 @@ import type { TaskRunner } from "../threads/tasks";
 export type ProgressListener = (stage: string, doneCount: number, totalCount: number) => void;
 
 export interface TranscriptContext {
-  source: BoardSource;
+  blobs: BlobReader;
   runner: TaskRunner;
   reportProgress: ProgressListener;
   state: ElectionState;

@@ -3,7 +3,6 @@ import { createHash } from "node:crypto";
 import { isDeepStrictEqual } from "node:util";
 import { hex } from "../../protocol/encoding";
 import { encodePoint } from "../../protocol/group";
-import { openBlob } from "../board/blobs";
 import {
   type CiphertextLists,
   readSegments,
@@ -69,11 +68,11 @@ async function hashRecords(...lists: RecordList[]): Promise<Uint8Array> {
 }
 
 async function evaluateAccusations(context: CountingContext): Promise<void> {
-  const { source, runner, decryption, reportMisconduct } = context;
+  const { blobs, runner, decryption, reportMisconduct } = context;
   for (const accusation of decryption.accusations) {
     const { accused, shareLogIndex, shardIndex } = accusation;
     const [first, second] = selectShard(context, shardIndex);
-    const share = await openBlob(source, accusation.share);
+    const share = await blobs.openBlob(accusation.share);
     const failure = await checkDecryptionShare({
       ...attachAuthor(context, accused, accusation.shareProof),
       sumFirstPoints: (seed) => sumWeightedPoints(runner, first, seed),
@@ -89,14 +88,14 @@ async function evaluateAccusations(context: CountingContext): Promise<void> {
 
 /** Returns the proven plaintexts by shard index. */
 async function verifyPlaintexts(context: CountingContext): Promise<Map<number, RecordList>> {
-  const { source, runner, decryption, reportMisconduct } = context;
+  const { blobs, runner, decryption, reportMisconduct } = context;
   const { mixer, replica } = context.state.election.committees;
   const provenShards = new Map<number, RecordList>();
   const provenBlobIds = new Map<number, string>();
   let doneCount = 0;
   for (const { entry, aggregateShares } of decryption.claims) {
     const [first, second] = selectShard(context, entry.shardIndex);
-    const plaintexts = await openBlob(source, entry.plaintexts);
+    const plaintexts = await blobs.openBlob(entry.plaintexts);
     const verdict = await checkPlaintexts({
       sumFirstPoints: (seed) => sumWeightedPoints(runner, first, seed),
       sumSecondPoints: (seed) => sumWeightedPoints(runner, second, seed),

@@ -1,6 +1,5 @@
 /** Verifies every commitment and shuffle, and compares the results with the replicas' verdicts. */
 import { hex } from "../../protocol/encoding";
-import { openBlob, readBlob } from "../board/blobs";
 import { readAllRecords, type RecordList } from "../board/records";
 import { hasCommitments } from "../election";
 import { EntryError, type Failure, formatTrustees } from "../failure";
@@ -14,20 +13,20 @@ import { createMisconduct, type TranscriptContext } from "./context";
 
 /** Returns a logged output, or else the cascade's input. */
 export async function openList(
-  { source, state }: TranscriptContext,
+  { blobs, state }: TranscriptContext,
   listHash: string,
 ): Promise<RecordList> {
   const { shuffles, voidedShuffles } = state.cascade;
   const entries = [...[...shuffles.values()].map(({ entry }) => entry), ...voidedShuffles];
   const blob = entries.find(({ output }) => output.id === listHash)?.output;
-  return blob ? openBlob(source, blob) : state.inputList!;
+  return blob ? blobs.openBlob(blob) : state.inputList!;
 }
 
 async function checkShuffle(
   context: TranscriptContext,
   entry: TrusteeEntry<"shuffle">,
 ): Promise<Failure | undefined> {
-  const { source, runner, state } = context;
+  const { blobs, runner, state } = context;
   const { author, inputHash } = entry;
   const { id: electionId, rules } = state.election;
   const electionKey = state.electionKey!;
@@ -43,18 +42,18 @@ async function checkShuffle(
         outputHash: hex.decode(entry.output.id),
       },
       input,
-      output: await openBlob(source, entry.output),
-      proof: await openBlob(source, entry.proofBlob),
+      output: await blobs.openBlob(entry.output),
+      proof: await blobs.openBlob(entry.proofBlob),
     });
   }
   return runner.runTask("shuffle", {
     electionId,
     electionKey,
-    commitment: await readBlob(source, state.cascade.commitments.get(author)!.entry.commitment),
-    keepList: await readBlob(source, state.cascade.readyEntries.get(author)!.keepList!),
+    commitment: await blobs.readBlob(state.cascade.commitments.get(author)!.entry.commitment),
+    keepList: await blobs.readBlob(state.cascade.readyEntries.get(author)!.keepList!),
     inputList: await readAllRecords(input),
-    outputList: await readBlob(source, entry.output),
-    reply: await readBlob(source, entry.proofBlob),
+    outputList: await blobs.readBlob(entry.output),
+    reply: await blobs.readBlob(entry.proofBlob),
     proof: entry.inlineProof!,
   });
 }
@@ -64,12 +63,12 @@ async function checkProof(
   entry: TrusteeEntry<"commitment" | "shuffle">,
 ): Promise<Failure | undefined> {
   if (entry.type === "shuffle") return checkShuffle(context, entry);
-  const { source, runner, state } = context;
+  const { blobs, runner, state } = context;
   return runner.runTask("commitment", {
     electionId: state.election.id,
     authorHash: entry.author.authorHash,
-    commitment: await readBlob(source, entry.commitment),
-    proofRecords: await readBlob(source, entry.proofRecords),
+    commitment: await blobs.readBlob(entry.commitment),
+    proofRecords: await blobs.readBlob(entry.proofRecords),
     proof: entry.proof,
   });
 }
