@@ -550,7 +550,7 @@ components:
       properties:
         node: {$ref: "#/components/schemas/Node"}
         ceremony: {type: string, enum: [none, dealt, confirmed, removed, accused, share_lost]}
-        commitment: {type: string, enum: [none, pending, accepted, rejected]}
+        commitment: {type: string, enum: [not_required, none, pending, accepted, rejected]}
         cascade: {type: string, enum: [none, absent, ready, leased, under_review, accepted, excluded, out_of_attempts]}
         decrypted: {type: boolean}
     CascadeStep:

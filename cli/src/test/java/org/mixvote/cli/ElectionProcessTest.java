@@ -29,6 +29,7 @@ import org.mixvote.common.ByteWriter;
 import org.mixvote.common.Hash;
 import org.mixvote.crypto.credential.VoterCode;
 import org.mixvote.election.entry.BallotEntry;
+import org.mixvote.election.manifest.ShuffleSettings;
 import org.mixvote.election.participant.TrusteeId;
 import org.mixvote.election.result.NamedTally;
 import org.mixvote.rehearsal.ElectionDay;
@@ -76,7 +77,8 @@ class ElectionProcessTest {
             4,
             4,
             sizing.computeTimeouts(),
-            sizing.computeCascadeSettings());
+            sizing.computeCascadeSettings(),
+            ShuffleSettings.BAYER_GROTH);
     electionId = election.manifest().getElectionId();
     Files.write(
         root.resolve("codes"),

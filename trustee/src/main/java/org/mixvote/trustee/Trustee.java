@@ -8,6 +8,7 @@ import java.util.concurrent.Future;
 import org.jspecify.annotations.Nullable;
 import org.mixvote.election.participant.TrusteeId;
 import org.mixvote.election.state.ElectionSnapshot;
+import org.mixvote.tlog.blob.BlobReference;
 import org.mixvote.tlog.checkpoint.CertifiedCheckpoint;
 import org.mixvote.tlog.checkpoint.ForkException;
 import org.mixvote.trustee.board.BoardView;
@@ -22,13 +23,12 @@ import org.mixvote.trustee.duty.DecryptionDuty;
 import org.mixvote.trustee.duty.DutyContext;
 import org.mixvote.trustee.duty.DutyRunner;
 import org.mixvote.trustee.duty.EarlyShuffleDuty;
-import org.mixvote.trustee.duty.FactorCache;
-import org.mixvote.trustee.duty.PrecomputationDuty;
 import org.mixvote.trustee.duty.PreparationDuty;
 import org.mixvote.trustee.duty.Publisher;
 import org.mixvote.trustee.duty.ReceptionDuty;
 import org.mixvote.trustee.duty.ShuffleCache;
 import org.mixvote.trustee.duty.ShuffleDuty;
+import org.mixvote.trustee.duty.ShufflePreparation;
 import org.mixvote.trustee.duty.VerificationDuty;
 import org.mixvote.trustee.pipeline.CascadePipeline;
 import org.mixvote.trustee.prover.SeededProver;
@@ -56,7 +56,8 @@ public final class Trustee implements AutoCloseable {
   private final CompletableFuture<Void> termination = new CompletableFuture<>();
   private volatile @Nullable Progress progress;
 
-  private record Progress(PrecomputationDuty precomputation, VerificationDuty verification) {
+  private record Progress(
+      ShufflePreparation precomputation, VerificationDuty verification, ShuffleCache shuffleCache) {
     boolean isPrecomputationFinished(ElectionSnapshot snapshot) {
       return precomputation.isFinished(snapshot)
           && verification.getVerifiedCommitmentCount() >= snapshot.commitments().size();
@@ -74,6 +75,7 @@ public final class Trustee implements AutoCloseable {
     this.pipeline =
         new CascadePipeline(
             options.manifest(),
+            self,
             board,
             Optional.of(TrusteeDirectory.getCacheDirectory(options.directory())));
   }
@@ -121,6 +123,11 @@ public final class Trustee implements AutoCloseable {
     return directory.findWriteFailure();
   }
 
+  /** Tells whether {@code blob} is of a step that this trustee will not read again. */
+  public boolean isDispensable(BlobReference blob) {
+    return pipeline.isDispensable(blob);
+  }
+
   public long getDutyFailureCount() {
     return runner.getFailureCount();
   }
@@ -155,6 +162,7 @@ public final class Trustee implements AutoCloseable {
   @Override
   public void close() {
     runner.close();
+    Optional.ofNullable(progress).ifPresent(current -> current.shuffleCache().close());
     try (directory) {
       guard.persistCheckpoint();
     } catch (IOException exception) {
@@ -179,7 +187,7 @@ public final class Trustee implements AutoCloseable {
             options.manifest(),
             options.key(),
             views.getFirstEntryHash(),
-            pipeline.getShuffleSession());
+            pipeline.getProofVerifier());
     return new DutyContext(
         self,
         views,
@@ -191,9 +199,8 @@ public final class Trustee implements AutoCloseable {
   }
 
   private Progress startDuties(DutyContext context) {
-    FactorCache factorCache = new FactorCache(context);
-    ShuffleCache shuffleCache = new ShuffleCache(context, factorCache);
-    PrecomputationDuty precomputation = new PrecomputationDuty(context, factorCache);
+    ShufflePreparation precomputation = ShufflePreparation.create(context, board);
+    ShuffleCache shuffleCache = new ShuffleCache(context, precomputation);
     VerificationDuty verification = new VerificationDuty(context, board);
     options.additionalDuties().apply(context).forEach(runner::startDuty);
     runner.startDuty("ceremony", new CeremonyDuty(context));
@@ -201,16 +208,18 @@ public final class Trustee implements AutoCloseable {
     runner.startDuty("preparation", new PreparationDuty(context));
     runner.startDuty("verification", verification);
     runner.startDuty("reception", new ReceptionDuty(context, board));
-    runner.startDuty("early-shuffle", new EarlyShuffleDuty(context, shuffleCache, board));
+    runner.startDuty(
+        "early-shuffle", new EarlyShuffleDuty(context, precomputation, shuffleCache, board));
     runner.startDuty(
         "shuffle",
         new ShuffleDuty(
             context,
-            factorCache,
+            precomputation,
             shuffleCache,
             options.mayPostReady(),
             options.isLeaseSuspended()));
-    runner.startPermanentDuty("blob-recovery", new BlobRecoveryDuty(context, board));
+    runner.startPermanentDuty(
+        "blob-recovery", new BlobRecoveryDuty(context, precomputation, board));
     runner.startDuty("decryption", new DecryptionDuty(context, board));
     runner.startDuty("aggregate-shares", new AggregateShareDuty(context));
     runner.startPermanentDuty(
@@ -220,7 +229,7 @@ public final class Trustee implements AutoCloseable {
           Thread.sleep(CHECKPOINT_PERSISTENCE_INTERVAL);
         });
     LOGGER.info("{} follows election {}", self, options.manifest().getElectionId());
-    return new Progress(precomputation, verification);
+    return new Progress(precomputation, verification, shuffleCache);
   }
 
   private void handleAlarm(Throwable cause) {

@@ -12,7 +12,6 @@ import java.time.ZonedDateTime;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Collectors;
-import org.jspecify.annotations.Nullable;
 import org.mixvote.administration.input.Document;
 import org.mixvote.common.MalformedDataException;
 import org.mixvote.crypto.ballot.AnswerCodec;
@@ -129,28 +128,17 @@ public record ElectionFile(ElectionDraft draft, ZoneId openingZone, ZoneId closi
             .map(value -> applyOverrides(value, cascade, CascadeSettings.class))
             .orElse(cascade),
         defaults.verifiableShares(),
-        parseShuffleSettings(root, defaults.shuffle()),
+        parseShuffleSettings(root),
         root.findField("embargo_time")
             .map(value -> parseTime(value).toOffsetDateTime())
             .orElse(null));
   }
 
-  private static @Nullable ShuffleSettings parseShuffleSettings(
-      Document root, @Nullable ShuffleSettings defaults) {
-    if (root.findField("shuffle_proof").isEmpty() && root.findField("round_limit").isEmpty()) {
-      return defaults;
-    }
-    String proof =
-        root.findField("shuffle_proof").map(Document::toText).orElse(ShuffleScheme.BayerGroth.NAME);
-    Integer defaultRoundLimit =
-        proof.equals(ShuffleScheme.BayerGroth.NAME)
-            ? ShuffleScheme.BayerGroth.DEFAULT_ROUND_LIMIT
-            : null;
-    return new ShuffleSettings(
-        proof,
+  private static ShuffleSettings parseShuffleSettings(Document root) {
+    return ShuffleSettings.applyDefaults(
+        root.findField("shuffle_proof").map(Document::toText),
         root.findField("round_limit")
-            .map(value -> value.toInteger(0, ShuffleScheme.BayerGroth.MAXIMUM_ROUND_LIMIT))
-            .orElse(defaultRoundLimit));
+            .map(value -> value.toInteger(0, ShuffleScheme.BayerGroth.MAXIMUM_ROUND_LIMIT)));
   }
 
   /** Returns {@code defaults}, a record of integers, with the values of {@code overrides}. */

@@ -28,6 +28,7 @@ import org.mixvote.election.entry.Reschedule;
 import org.mixvote.election.entry.RescheduleEntry;
 import org.mixvote.election.manifest.CascadeSettings;
 import org.mixvote.election.manifest.Manifest;
+import org.mixvote.election.manifest.ShuffleSettings;
 import org.mixvote.election.manifest.Timeouts;
 import org.mixvote.election.participant.Address;
 import org.mixvote.election.participant.AddressBook;
@@ -77,7 +78,8 @@ final class ElectionCommands {
             addresses.replicas().size(),
             addresses.mixers().size(),
             Timeouts.DEFAULT,
-            CascadeSettings.BASE);
+            CascadeSettings.BASE,
+            ShuffleSettings.BAYER_GROTH);
     ClusterDirectory.create(ROOT).writeElection(election, addresses, _ -> addresses);
     Files.writeString(ROOT.resolve("election-id"), election.manifest().getElectionId().toHex());
     Vertx vertx = VertxFactory.createVertx(1);

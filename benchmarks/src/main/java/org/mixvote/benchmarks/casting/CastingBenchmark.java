@@ -18,6 +18,7 @@ import org.mixvote.client.board.BoardConnection;
 import org.mixvote.client.status.ElectionStatus;
 import org.mixvote.client.voting.VoterClient;
 import org.mixvote.election.manifest.CascadeSettings;
+import org.mixvote.election.manifest.ShuffleSettings;
 import org.mixvote.election.manifest.Timeouts;
 import org.mixvote.election.participant.AddressBook;
 import org.mixvote.election.participant.TrusteeId;
@@ -122,7 +123,8 @@ public final class CastingBenchmark implements AutoCloseable {
         replicaCount,
         MIXER_COUNT,
         Timeouts.DEFAULT,
-        CascadeSettings.BASE);
+        CascadeSettings.BASE,
+        ShuffleSettings.BAYER_GROTH);
   }
 
   private void runRemoteCluster(AddressBook addresses) throws IOException, InterruptedException {

@@ -18,11 +18,10 @@ import org.mixvote.common.VerificationException;
 import org.mixvote.crypto.ballot.BallotBatchBuilder;
 import org.mixvote.crypto.ballot.BallotContext;
 import org.mixvote.crypto.decryption.AggregateDecryption;
-import org.mixvote.crypto.elgamal.CiphertextList;
+import org.mixvote.crypto.elgamal.ListHandle;
 import org.mixvote.crypto.records.IndexRange;
 import org.mixvote.crypto.records.RecordCodec;
 import org.mixvote.crypto.shuffle.ProvenCommitment;
-import org.mixvote.crypto.shuffle.ProvenShuffle;
 import org.mixvote.crypto.shuffle.ShuffleFactors;
 import org.mixvote.election.entry.AggregateShareMessage;
 import org.mixvote.election.entry.BallotEntry;
@@ -50,6 +49,8 @@ import org.mixvote.tlog.blob.StoredBlob;
 import org.mixvote.trustee.pipeline.CascadePipeline;
 import org.mixvote.trustee.pipeline.DecryptionChecker;
 import org.mixvote.trustee.prover.SeededProver;
+import org.mixvote.trustee.prover.ShuffleDraft;
+import org.mixvote.trustee.prover.ShuffleSecrets;
 import org.mixvote.trustee.prover.TrusteeProver;
 
 /**
@@ -81,7 +82,7 @@ public final class ElectionBenchmark {
     manifest = election.getManifest();
     driver = new ElectionDriver(election);
     board = new ArchiveBoard(election, archiveDirectory);
-    verifier = new CascadePipeline(manifest, board, Optional.empty());
+    verifier = new CascadePipeline(manifest, TrusteeId.ofReplica(0), board, Optional.empty());
   }
 
   public static void main(String[] arguments) throws IOException {
@@ -186,21 +187,21 @@ public final class ElectionBenchmark {
     driver.postMessage(mixer.id(), new ReadyMessage(1, mixer.keepList()));
     timer.runPhase(
         "prepare_verifier", 1, () -> verifier.prepareShuffle(driver.getSnapshot(), mixer.id()));
-    CiphertextList input = verifier.getList(driver.getSnapshot(), getListHash());
+    ListHandle input = verifier.getList(driver.getSnapshot(), getListHash());
     driver.postMessage(
         mixer.id(),
         timer.callPhase(
             "shuffle",
             1,
             () -> {
-              ProvenShuffle proven =
-                  mixer.prover().shuffleList(mixer.factors(), input).prover().get();
+              ShuffleDraft draft =
+                  mixer
+                      .prover()
+                      .shuffleList(new ShuffleSecrets.TereliusWikstrom(mixer.factors()), input);
+              StoredBlob output = board.storeRecords(draft.output());
+              ShuffleDraft.Proof proof = draft.prover().apply(output.reference().id());
               return new ShuffleMessage(
-                  1,
-                  getListHash(),
-                  board.storeRecords(proven.output()),
-                  board.storeRecords(proven.reply()),
-                  proven.proof());
+                  1, getListHash(), output, board.storeRecords(proof.reply()), proof.inline());
             }));
     requireValid(
         timer.callPhase(
@@ -214,7 +215,7 @@ public final class ElectionBenchmark {
         Stream.of(Role.MIXER, Role.REPLICA)
             .flatMap(role -> drawThreshold(manifest.getCommittee(role)))
             .toList();
-    CiphertextList sealedList = verifier.verifySealedList(driver.getSnapshot());
+    ListHandle sealedList = verifier.verifySealedList(driver.getSnapshot());
     for (List<TrusteeId> group : splitIntoGroups(trustees)) {
       postMessages(
           group,
@@ -228,7 +229,7 @@ public final class ElectionBenchmark {
         "verify_plaintexts", 1, () -> checker.computeTally(driver.getSnapshot()).orElseThrow());
   }
 
-  private DecryptionShareMessage createShare(TrusteeId trustee, CiphertextList sealedList) {
+  private DecryptionShareMessage createShare(TrusteeId trustee, ListHandle sealedList) {
     TrusteeProver prover = createProver(trustee);
     return new DecryptionShareMessage(
         getListHash(),
@@ -285,7 +286,7 @@ public final class ElectionBenchmark {
         manifest,
         election.getKey(trustee),
         driver.getSnapshot().getFirstEntryHash(),
-        verifier.getShuffleSession());
+        verifier.getProofVerifier());
   }
 
   private Ceremony getCeremony(TrusteeId trustee) {

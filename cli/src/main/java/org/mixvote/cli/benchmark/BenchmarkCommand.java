@@ -1,10 +1,9 @@
 package org.mixvote.cli.benchmark;
 
-import java.util.Objects;
 import java.util.concurrent.Callable;
-import org.jspecify.annotations.Nullable;
 import org.mixvote.cli.ExitStatus;
 import org.mixvote.cli.OutputOptions;
+import org.mixvote.cli.ShuffleOptions;
 import org.mixvote.cli.UsageException;
 import org.mixvote.crypto.bayergroth.ProofDimensions;
 import org.mixvote.election.manifest.ShuffleScheme;
@@ -43,23 +42,13 @@ public final class BenchmarkCommand implements Callable<Integer> {
   @Option(names = "--threads", paramLabel = "T", description = "Threads for arithmetic.")
   int threadCount = Runtime.getRuntime().availableProcessors();
 
-  @Option(
-      names = "--shuffle-proof",
-      paramLabel = "NAME",
-      description = "bayer-groth (the default) or terelius-wikstrom.")
-  String shuffleProof = ShuffleScheme.BayerGroth.NAME;
-
-  @Option(
-      names = "--round-limit",
-      paramLabel = "R",
-      description = "The round_limit of bayer-groth: 0 to 6, by default 1.")
-  @Nullable Integer roundLimit;
+  @Mixin ShuffleOptions shuffle;
 
   @Mixin OutputOptions output;
 
   @Override
   public Integer call() {
-    ShuffleScheme scheme = selectScheme();
+    ShuffleScheme scheme = shuffle.toSettings().toScheme();
     UsageException.requireRange(
         "--ballots",
         ballotCount,
@@ -79,27 +68,6 @@ public final class BenchmarkCommand implements Callable<Integer> {
         BenchmarkReport.of(scheme, ballotCount, threadCount, vectorized, timer);
     output.printResult(report, report.toText());
     return ExitStatus.SUCCESS;
-  }
-
-  private ShuffleScheme selectScheme() {
-    if (shuffleProof.equals(ShuffleScheme.BayerGroth.NAME)) {
-      int limit =
-          Objects.requireNonNullElse(roundLimit, ShuffleScheme.BayerGroth.DEFAULT_ROUND_LIMIT);
-      UsageException.requireRange("--round-limit", limit, 0, ProofDimensions.MAXIMUM_ROUND_LIMIT);
-      return new ShuffleScheme.BayerGroth(limit);
-    }
-    if (!shuffleProof.equals(ShuffleScheme.TereliusWikstrom.NAME)) {
-      throw new UsageException(
-          "--shuffle-proof is %s, expected %s or %s"
-              .formatted(
-                  shuffleProof,
-                  ShuffleScheme.BayerGroth.NAME,
-                  ShuffleScheme.TereliusWikstrom.NAME));
-    }
-    if (roundLimit != null) {
-      throw new UsageException("--round-limit does not apply to " + shuffleProof);
-    }
-    return ShuffleScheme.TERELIUS_WIKSTROM;
   }
 
   private void runWarmUpSteps(ShuffleScheme scheme) {

@@ -67,7 +67,8 @@ final class InteractiveDemo {
                 /* revotingAllowed= */ true,
                 /* revoteIntervalMs= */ 0,
                 sizing.computeTimeouts(),
-                sizing.computeCascadeSettings()),
+                sizing.computeCascadeSettings(),
+                options.shuffle.toSettings()),
             sizing.replicaCount(),
             sizing.mixerCount());
     Files.write(directory.getVotingPageFile(), page.toBytes());

@@ -7,6 +7,7 @@ import org.jspecify.annotations.Nullable;
 import org.mixvote.cli.ExitStatus;
 import org.mixvote.cli.Main;
 import org.mixvote.cli.OutputOptions;
+import org.mixvote.cli.ShuffleOptions;
 import org.mixvote.cli.TallyText;
 import org.mixvote.cli.UsageException;
 import org.mixvote.client.status.ElectionStatus;
@@ -55,9 +56,12 @@ final class RehearsalOptions {
       description = "Start no nodes: write their files, and wait for them at these addresses.")
   @Nullable Path addressesFile;
 
+  @Mixin ShuffleOptions shuffle;
+
   @Mixin OutputOptions output;
 
   void validateOptions() {
+    var _ = shuffle.toSettings();
     UsageException.requireRange("--mixers", mixerCount, 1, Manifest.MAXIMUM_MIXER_COUNT);
     UsageException.requireRange("--replicas", replicaCount, 1, Manifest.MAXIMUM_REPLICA_COUNT);
     if (replicaCount % 3 != 1) {
@@ -86,7 +90,8 @@ final class RehearsalOptions {
             addresses == null ? sizing.computeTimeouts() : Timeouts.DEFAULT,
             addresses == null
                 ? sizing.computeCascadeSettings()
-                : CascadeSettings.createDefault(sizing.rollSize()));
+                : CascadeSettings.createDefault(sizing.rollSize()),
+            shuffle.toSettings());
     progress.reportStep("election id " + election.manifest().getElectionId());
     StallTimeouts stallTimeout = getStallTimeout(sizing, election.manifest());
     RehearsalReport report;

@@ -13,6 +13,7 @@ import org.mixvote.election.manifest.ShuffleScheme;
 import org.mixvote.node.benchmark.BenchmarkRun;
 import org.mixvote.node.benchmark.Step;
 import org.mixvote.node.benchmark.StepTimer;
+import picocli.CommandLine;
 
 class BenchmarkTest {
   static List<ShuffleScheme> listSchemes() {
@@ -21,15 +22,18 @@ class BenchmarkTest {
 
   @ParameterizedTest
   @CsvSource({
-    "neff, , '--shuffle-proof is neff, expected'",
-    "bayer-groth, 7, --round-limit",
-    "terelius-wikstrom, 1, does not apply"
+    "neff, , 'the shuffle proof is \"neff\", expected'",
+    "bayer-groth, 7, round_limit is 7",
+    "terelius-wikstrom, 1, has no round_limit"
   })
   void refusesAnUnknownProofOrRoundLimit(String shuffleProof, Integer roundLimit, String message) {
     BenchmarkCommand command = new BenchmarkCommand();
-    command.ballotCount = 1;
-    command.shuffleProof = shuffleProof;
-    command.roundLimit = roundLimit;
+    new CommandLine(command)
+        .parseArgs(
+            ("--ballots 1 --shuffle-proof "
+                    + shuffleProof
+                    + (roundLimit == null ? "" : " --round-limit " + roundLimit))
+                .split(" "));
 
     assertThatThrownBy(command::call)
         .isInstanceOf(UsageException.class)

@@ -53,7 +53,7 @@ public record RuleSettings(
         DEFAULT_SUSPENSION_WINDOW_MS,
         CascadeSettings.BASE,
         /* verifiableShares= */ true,
-        /* shuffle= */ null,
+        ShuffleSettings.BAYER_GROTH,
         null);
   }
 

@@ -1,5 +1,6 @@
 package org.mixvote.election.manifest;
 
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 import org.mixvote.common.MalformedDataException;
 
@@ -20,6 +21,15 @@ public record ShuffleSettings(String proof, @Nullable Integer roundLimit) {
 
   public static ShuffleSettings ofBayerGroth(int roundLimit) {
     return new ShuffleSettings(ShuffleScheme.BayerGroth.NAME, roundLimit);
+  }
+
+  /** Returns the settings with the default of each absent argument. */
+  public static ShuffleSettings applyDefaults(
+      Optional<String> proof, Optional<Integer> roundLimit) {
+    String name = proof.orElse(BAYER_GROTH.proof());
+    return new ShuffleSettings(
+        name,
+        roundLimit.orElse(name.equals(BAYER_GROTH.proof()) ? BAYER_GROTH.roundLimit() : null));
   }
 
   public ShuffleScheme toScheme() {

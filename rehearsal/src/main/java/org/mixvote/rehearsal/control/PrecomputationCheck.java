@@ -26,7 +26,8 @@ import org.mixvote.transport.http.HttpStatusException;
 public final class PrecomputationCheck {
   private static final Duration REQUEST_TIMEOUT = Duration.ofSeconds(10);
   private static final int MAXIMUM_RESPONSE_BYTE_COUNT = 1 << 16;
-  private static final Set<String> DECIDED_COMMITMENTS = Set.of("accepted", "rejected");
+  private static final Set<String> DECIDED_COMMITMENTS =
+      Set.of("not_required", "accepted", "rejected");
 
   record TrusteeProgress(boolean precomputationFinished, int verifiedCommitmentCount) {}
 

@@ -6,6 +6,7 @@ import java.time.ZoneOffset;
 import java.time.temporal.ChronoUnit;
 import java.util.List;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 import org.mixvote.administration.draft.ElectionDraft;
 import org.mixvote.administration.registrar.Registrar;
 import org.mixvote.administration.registrar.Registrar.SignedRoll;
@@ -19,6 +20,7 @@ import org.mixvote.election.manifest.ManifestBuilder;
 import org.mixvote.election.manifest.Question;
 import org.mixvote.election.manifest.Roll;
 import org.mixvote.election.manifest.RuleSettings;
+import org.mixvote.election.manifest.ShuffleSettings;
 import org.mixvote.election.manifest.Timeouts;
 import org.mixvote.election.participant.Identity;
 import org.mixvote.election.participant.KeyFile;
@@ -42,20 +44,26 @@ public record RehearsalElection(
   /** Keeps the scheduled times out of reach: a rehearsal brings both of them forward. */
   private static final Duration SCHEDULE_OFFSET = Duration.ofDays(30);
 
-  /** Generates all keys and takes the steps of the officials and of each registrar. */
+  /**
+   * Generates all keys and takes the steps of the officials and of each registrar.
+   *
+   * @param shuffle null selects manifest version 3
+   */
   public static RehearsalElection create(
       WorkloadElection election,
       int replicaCount,
       int mixerCount,
       Timeouts timeouts,
-      CascadeSettings cascade) {
+      CascadeSettings cascade,
+      @Nullable ShuffleSettings shuffle) {
     return create(
         LocalizedText.ofEnglish("Rehearsal"),
         election.questions().stream()
             .map(question -> Question.of(question.id(), question.choices()))
             .toList(),
         election.rollSize(),
-        createRules(election.revotingAllowed(), election.revoteIntervalMs(), timeouts, cascade),
+        createRules(
+            election.revotingAllowed(), election.revoteIntervalMs(), timeouts, cascade, shuffle),
         replicaCount,
         mixerCount);
   }
@@ -101,7 +109,11 @@ public record RehearsalElection(
   }
 
   public static ElectionDraft.Rules createRules(
-      boolean revotingAllowed, long revoteIntervalMs, Timeouts timeouts, CascadeSettings cascade) {
+      boolean revotingAllowed,
+      long revoteIntervalMs,
+      Timeouts timeouts,
+      CascadeSettings cascade,
+      @Nullable ShuffleSettings shuffle) {
     OffsetDateTime openingTime =
         OffsetDateTime.now(ZoneOffset.UTC).truncatedTo(ChronoUnit.SECONDS).plus(SCHEDULE_OFFSET);
     return new ElectionDraft.Rules(
@@ -114,7 +126,8 @@ public record RehearsalElection(
         timeouts,
         RuleSettings.createForRehearsal(openingTime)
             .withSuspensionWindowMs(SUSPENSION_WINDOW_MS)
-            .withCascade(cascade));
+            .withCascade(cascade)
+            .withShuffle(shuffle));
   }
 
   private static List<KeyFile> generateKeys(Role role, int count) {

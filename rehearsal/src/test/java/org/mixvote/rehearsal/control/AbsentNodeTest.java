@@ -11,6 +11,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.mixvote.client.status.ElectionStatus;
 import org.mixvote.client.status.Health;
 import org.mixvote.election.manifest.CascadeSettings;
+import org.mixvote.election.manifest.ShuffleSettings;
 import org.mixvote.election.manifest.Timeouts;
 import org.mixvote.election.participant.TrusteeId;
 import org.mixvote.rehearsal.setup.RehearsalElection;
@@ -29,7 +30,8 @@ class AbsentNodeTest {
             4,
             4,
             Timeouts.DEFAULT,
-            CascadeSettings.BASE);
+            CascadeSettings.BASE,
+            ShuffleSettings.BAYER_GROTH);
 
     StallTimeouts timeouts =
         StallTimeouts.createDefault(Duration.ofMinutes(3), election.manifest());

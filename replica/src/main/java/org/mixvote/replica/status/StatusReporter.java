@@ -183,9 +183,15 @@ public final class StatusReporter {
     return new TrusteeStatus(
         Node.of(trustee),
         describeCeremonyProgress(snapshot.getCeremony(trustee.role()), trustee.index()),
-        snapshot.findCommitment(trustee).map(review -> formatName(review.status())).orElse("none"),
+        describeCommitment(snapshot, trustee),
         snapshot.cascade().map(cascade -> formatName(cascade.getStatus(trustee))).orElse("none"),
         snapshot.count().findShare(trustee).isPresent());
+  }
+
+  private static String describeCommitment(ElectionSnapshot snapshot, TrusteeId trustee) {
+    return snapshot.manifest().getShuffleScheme().hasCommitments()
+        ? snapshot.findCommitment(trustee).map(review -> formatName(review.status())).orElse("none")
+        : "not_required";
   }
 
   private static String describeCeremonyProgress(Ceremony ceremony, int memberIndex) {

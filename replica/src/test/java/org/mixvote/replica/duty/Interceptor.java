@@ -18,10 +18,10 @@ import org.mixvote.crypto.dkg.Complaint;
 import org.mixvote.crypto.dkg.Deal;
 import org.mixvote.crypto.dkg.VerifiableShare;
 import org.mixvote.crypto.elgamal.CiphertextList;
+import org.mixvote.crypto.elgamal.ListHandle;
 import org.mixvote.crypto.records.IndexRange;
 import org.mixvote.crypto.records.RecordSource;
 import org.mixvote.crypto.shuffle.ProvenCommitment;
-import org.mixvote.crypto.shuffle.ProvenShuffle;
 import org.mixvote.crypto.shuffle.ShuffleFactors;
 import org.mixvote.election.entry.TrusteeMessage;
 import org.mixvote.election.state.cascade.Lease;
@@ -36,6 +36,7 @@ import org.mixvote.trustee.TrusteeDecorator;
 import org.mixvote.trustee.board.BoardView;
 import org.mixvote.trustee.board.TrusteeBoard;
 import org.mixvote.trustee.prover.ShuffleDraft;
+import org.mixvote.trustee.prover.ShuffleSecrets;
 import org.mixvote.trustee.prover.TrusteeProver;
 import org.mixvote.trustee.relay.Announcements;
 import org.mixvote.trustee.relay.BlobRelay;
@@ -45,6 +46,7 @@ final class Interceptor {
   final List<TrusteeMessage> messages = new CopyOnWriteArrayList<>();
   final List<BlobReference> uploads = new CopyOnWriteArrayList<>();
   final List<Integer> shuffleGenerations = new CopyOnWriteArrayList<>();
+  final AtomicInteger proofCount = new AtomicInteger();
   final AtomicInteger decryptionCount = new AtomicInteger();
 
   volatile Predicate<TrusteeMessage> isWithheld = _ -> false;
@@ -55,6 +57,7 @@ final class Interceptor {
   volatile CompletableFuture<?> uploadRelease = CompletableFuture.allOf();
   volatile CompletableFuture<?> shardRelease = CompletableFuture.allOf();
   volatile UnaryOperator<TrusteeMessage> messageFault = UnaryOperator.identity();
+  volatile UnaryOperator<ShuffleDraft.Proof> proofFault = UnaryOperator.identity();
   volatile UnaryOperator<CiphertextList> inputFault = UnaryOperator.identity();
   volatile UnaryOperator<CiphertextList> shareInputFault = list -> inputFault.apply(list);
 
@@ -173,23 +176,27 @@ final class Interceptor {
     }
 
     @Override
-    public ShuffleDraft shuffleList(ShuffleFactors factors, CiphertextList input) {
-      ShuffleDraft draft = prover.shuffleList(factors, inputFault.apply(input));
+    public ShuffleDraft shuffleList(ShuffleSecrets secrets, ListHandle input) {
+      ShuffleDraft draft = prover.shuffleList(secrets, inputFault.apply(input.readAll()));
       return new ShuffleDraft(
           draft.output(),
           draft.seed(),
-          () -> {
-            ProvenShuffle proven = draft.prover().get();
-            shuffleGenerations.add(factors.getGeneration());
-            return proven;
+          outputHash -> {
+            ShuffleDraft.Proof proof = proofFault.apply(draft.prover().apply(outputHash));
+            if (secrets instanceof ShuffleSecrets.TereliusWikstrom(ShuffleFactors factors)) {
+              shuffleGenerations.add(factors.getGeneration());
+            }
+            proofCount.incrementAndGet();
+            return proof;
           });
     }
 
     @Override
     public Optional<ProvenShare> createDecryptionShare(
-        Ceremony ceremony, CiphertextList sealedList, IndexRange shard) {
+        Ceremony ceremony, ListHandle sealedList, IndexRange shard) {
       decryptionCount.incrementAndGet();
-      return prover.createDecryptionShare(ceremony, shareInputFault.apply(sealedList), shard);
+      return prover.createDecryptionShare(
+          ceremony, shareInputFault.apply(sealedList.readAll()), shard);
     }
 
     @Override

@@ -16,12 +16,18 @@ import org.mixvote.election.manifest.Manifest;
 import org.mixvote.election.manifest.Roll;
 import org.mixvote.election.participant.Role;
 
-/** The content of a workload's {@code faults.json}. */
-public record FaultSchedule(int replicaCount, int mixerCount, List<Fault> faults) {
+/**
+ * The content of a workload's {@code faults.json}.
+ *
+ * @param requiresVersion3 whether the schedule asks for that manifest version, or has a fault that
+ *     exists only under its shuffle proof
+ */
+public record FaultSchedule(
+    int replicaCount, int mixerCount, List<Fault> faults, boolean requiresVersion3) {
   public static final String FILE_NAME = "faults.json";
 
   private static final int MAXIMUM_FAULT_COUNT = 10_000;
-  private static final FaultSchedule DEFAULT = new FaultSchedule(7, 5, List.of());
+  private static final FaultSchedule DEFAULT = new FaultSchedule(7, 5, List.of(), false);
 
   /** Reads a workload's schedule. Without the file it has the default cluster and no fault. */
   public static FaultSchedule readSchedule(Path workloadDirectory) throws IOException {
@@ -69,7 +75,10 @@ public record FaultSchedule(int replicaCount, int mixerCount, List<Fault> faults
       faults.add(
           parseFault(fault, faults.size(), role, role == Role.MIXER ? mixerCount : replicaCount));
     }
-    return new FaultSchedule(replicaCount, mixerCount, List.copyOf(faults));
+    boolean requiresVersion3 =
+        root.findField("manifest_version").filter(value -> value.toInteger(3, 4) == 3).isPresent()
+            || faults.stream().anyMatch(fault -> fault.mode() == FaultMode.FALSE_SEED);
+    return new FaultSchedule(replicaCount, mixerCount, List.copyOf(faults), requiresVersion3);
   }
 
   private static Fault parseFault(Document fault, int faultIndex, Role role, int nodeCount) {

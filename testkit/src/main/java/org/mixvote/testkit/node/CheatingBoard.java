@@ -15,7 +15,6 @@ import org.mixvote.crypto.decryption.ProvenShare;
 import org.mixvote.crypto.dkg.Complaint;
 import org.mixvote.crypto.dkg.Deal;
 import org.mixvote.crypto.records.IndexRange;
-import org.mixvote.crypto.shuffle.ProvenShuffle;
 import org.mixvote.election.entry.ComplaintMessage;
 import org.mixvote.election.entry.ConfirmationMessage;
 import org.mixvote.election.entry.DecryptionShareMessage;
@@ -34,6 +33,7 @@ import org.mixvote.testkit.fault.Fault;
 import org.mixvote.testkit.fault.FaultMode;
 import org.mixvote.tlog.blob.Blob;
 import org.mixvote.transport.Futures;
+import org.mixvote.trustee.prover.ShuffleDraft;
 
 /** Falsifies or adds entries, and confirms each cheat once the board has answered it. */
 final class CheatingBoard extends ForwardingBoard {
@@ -159,14 +159,16 @@ final class CheatingBoard extends ForwardingBoard {
   }
 
   private CompletableFuture<?> submitTwoShuffles(ShuffleMessage first) {
-    ProvenShuffle second = prover.get().proveSecondShuffle();
+    ShuffleDraft draft = prover.get().computeSecondShuffle();
+    Blob list = BlobRecords.toBlob(draft.output());
+    ShuffleDraft.Proof second = draft.prover().apply(list.getReference().id());
     return delegate
-        .uploadBlob(BlobRecords.toBlob(second.output()))
+        .uploadBlob(list)
         .thenCombine(
             delegate.uploadBlob(BlobRecords.toBlob(second.reply())),
             (output, reply) ->
                 new ShuffleMessage(
-                    first.attempt(), first.inputHash(), output, reply, second.proof()))
+                    first.attempt(), first.inputHash(), output, reply, second.inline()))
         .thenAcceptAsync(
             message ->
                 sendToAlternateReplicas(

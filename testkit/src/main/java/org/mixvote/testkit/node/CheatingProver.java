@@ -15,8 +15,8 @@ import org.mixvote.crypto.dkg.DkgParameters;
 import org.mixvote.crypto.dkg.VerifiableShare;
 import org.mixvote.crypto.elgamal.Ciphertext;
 import org.mixvote.crypto.elgamal.CiphertextList;
+import org.mixvote.crypto.elgamal.ListHandle;
 import org.mixvote.crypto.records.IndexRange;
-import org.mixvote.crypto.shuffle.ProvenShuffle;
 import org.mixvote.crypto.shuffle.ShuffleFactors;
 import org.mixvote.election.entry.ShuffleMessage;
 import org.mixvote.election.manifest.Manifest;
@@ -28,6 +28,7 @@ import org.mixvote.election.state.cascade.Review;
 import org.mixvote.election.state.cascade.ReviewStatus;
 import org.mixvote.election.state.ceremony.Ceremony;
 import org.mixvote.election.verification.AuthorContexts;
+import org.mixvote.election.verification.BayerGrothVerifier;
 import org.mixvote.election.verification.BlobRecords;
 import org.mixvote.election.verification.CascadeVerifier;
 import org.mixvote.math.Point;
@@ -36,7 +37,9 @@ import org.mixvote.testkit.fault.Fault;
 import org.mixvote.testkit.fault.FaultMode;
 import org.mixvote.tlog.blob.BlobReader;
 import org.mixvote.tlog.blob.BlobReference;
+import org.mixvote.trustee.prover.SeededProver;
 import org.mixvote.trustee.prover.ShuffleDraft;
+import org.mixvote.trustee.prover.ShuffleSecrets;
 import org.mixvote.trustee.prover.TrusteeProver;
 
 /** Computes false deals, shuffles and decryption shares while a fault asks for them. */
@@ -101,24 +104,25 @@ final class CheatingProver extends ForwardingProver {
   }
 
   @Override
-  public ShuffleDraft shuffleList(ShuffleFactors factors, CiphertextList input) {
+  public ShuffleDraft shuffleList(ShuffleSecrets secrets, ListHandle input) {
     Optional<Fault> inputFault = findFault(FaultMode.ACCEPT_INVALID_INPUT);
-    Optional<CiphertextList> rejectedList = inputFault.flatMap(_ -> findRejectedOutput());
-    ShuffleDraft draft = delegate.shuffleList(factors, rejectedList.orElse(input));
+    Optional<ListHandle> rejectedList = inputFault.flatMap(_ -> findRejectedOutput());
+    ShuffleDraft draft = delegate.shuffleList(secrets, rejectedList.orElse(input));
     List<Fault> faults = new ArrayList<>(rejectedList.flatMap(_ -> inputFault).stream().toList());
     for (FaultMode mode : ListTampering.MODES) {
       Optional<Fault> fault = findFault(mode);
       if (fault.isPresent()) {
         CiphertextList output = CiphertextList.decode(draft.output());
-        ListTampering.alterList(output, mode, forgeBallot(factors.getElectionKey()));
+        ListTampering.alterList(
+            output, mode, forgeBallot(context.getSnapshot().getElectionKey().orElseThrow()));
         draft = new ShuffleDraft(output.toRecords(), draft.seed(), draft.prover());
         faults.add(fault.get());
       }
     }
     Optional<Fault> seedFault = findFault(FaultMode.FALSE_SEED);
-    if (seedFault.isPresent()) {
-      Hash falseSeed = Hash.compute(draft.seed().get().toBytes());
-      draft = new ShuffleDraft(draft.output(), () -> falseSeed, draft.prover());
+    if (seedFault.isPresent() && draft.seed().get().isPresent()) {
+      Hash falseSeed = Hash.compute(draft.seed().get().orElseThrow().toBytes());
+      draft = new ShuffleDraft(draft.output(), () -> Optional.of(falseSeed), draft.prover());
       faults.add(seedFault.get());
     }
     if (!faults.isEmpty()) {
@@ -130,14 +134,14 @@ final class CheatingProver extends ForwardingProver {
   /** An invalid share is consistently computed and proved, but with another key share. */
   @Override
   public Optional<ProvenShare> createDecryptionShare(
-      Ceremony ceremony, CiphertextList list, IndexRange shard) {
+      Ceremony ceremony, ListHandle list, IndexRange shard) {
     Optional<Fault> fault = findFault(FaultMode.INVALID_DECRYPTION_SHARE);
     if (fault.isEmpty()) {
       return delegate.createDecryptionShare(ceremony, list, shard);
     }
     Hash authorContext = AuthorContexts.computeContext(context.getManifest(), context.getSelf());
     ProvenShare share =
-        new ThresholdDecryption(list.slice(shard)).createShare(authorContext, deriveSecret());
+        new ThresholdDecryption(list.readRange(shard)).createShare(authorContext, deriveSecret());
     faultsByBlobId.put(computeBlobId(share.share()), List.of(fault.get()));
     return Optional.of(share);
   }
@@ -148,7 +152,7 @@ final class CheatingProver extends ForwardingProver {
   }
 
   /** Returns a valid shuffle of the leased list that differs from the trustee's regular one. */
-  ProvenShuffle proveSecondShuffle() {
+  ShuffleDraft computeSecondShuffle() {
     ElectionSnapshot snapshot = context.getSnapshot();
     Cascade cascade = snapshot.cascade().orElseThrow();
     Lease lease =
@@ -157,13 +161,22 @@ final class CheatingProver extends ForwardingProver {
             .filter(granted -> granted.holder().equals(context.getSelf()))
             .findFirst()
             .orElseThrow();
-    CiphertextList input =
-        new CascadeVerifier(context.getManifest(), blobs)
-            .getList(snapshot, lease.inputHash())
-            .readAll();
+    CascadeVerifier verifier = new CascadeVerifier(context.getManifest(), blobs);
+    ListHandle input = verifier.getList(snapshot, lease.inputHash());
+    if (verifier.getProofVerifier() instanceof BayerGrothVerifier bayerGroth) {
+      // Only another seed gives another output. The author and the statement stay the same.
+      TrusteeProver other =
+          new SeededProver(context.getManifest(), context.getKey(), Hash.compute(), bayerGroth);
+      return new RecordingProver(other, context)
+          .shuffleList(
+              new ShuffleSecrets.BayerGroth(
+                  bayerGroth.createParameters(snapshot), lease.inputHash(), Hash.generateNonce()),
+              input);
+    }
     int generation = SECOND_SHUFFLE_GENERATION_OFFSET + lease.generation();
     ShuffleFactors factors = precomputeFactors(snapshot.getElectionKey().orElseThrow(), generation);
-    return new RecordingProver(delegate, context).shuffleList(factors, input).prover().get();
+    return new RecordingProver(delegate, context)
+        .shuffleList(new ShuffleSecrets.TereliusWikstrom(factors), input);
   }
 
   /** Returns a valid decryption share of the ballots in roll order. */
@@ -189,7 +202,7 @@ final class CheatingProver extends ForwardingProver {
     return Deal.fromSecrets(parameters, context.getSelf().index(), coefficients, shares, secret);
   }
 
-  private Optional<CiphertextList> findRejectedOutput() {
+  private Optional<ListHandle> findRejectedOutput() {
     return context.getSnapshot().cascade().orElseThrow().getShuffles().reversed().stream()
         .filter(shuffle -> shuffle.status() == ReviewStatus.REJECTED)
         .findFirst()

@@ -18,7 +18,10 @@ import org.mixvote.tlog.blob.Blob;
 
 /** What the decorators of one node share. Thread-safe. */
 final class NodeContext {
-  /** The computation that produced a blob; {@code generation} is null for a decryption share. */
+  /**
+   * The computation that produced a blob; only a Terelius-Wikström shuffle has a {@code
+   * generation}.
+   */
   record BlobOrigin(
       Operation operation, String purpose, Hash inputHash, @Nullable Integer generation) {}
 

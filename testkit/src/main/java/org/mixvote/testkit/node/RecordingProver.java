@@ -4,14 +4,14 @@ import java.util.Optional;
 import java.util.function.BiConsumer;
 import org.mixvote.common.Hash;
 import org.mixvote.crypto.decryption.ProvenShare;
-import org.mixvote.crypto.elgamal.CiphertextList;
+import org.mixvote.crypto.elgamal.ListHandle;
 import org.mixvote.crypto.records.IndexRange;
 import org.mixvote.crypto.records.RecordSource;
-import org.mixvote.crypto.shuffle.ProvenShuffle;
 import org.mixvote.crypto.shuffle.ShuffleFactors;
 import org.mixvote.election.state.ceremony.Ceremony;
 import org.mixvote.testkit.fault.Operation;
 import org.mixvote.trustee.prover.ShuffleDraft;
+import org.mixvote.trustee.prover.ShuffleSecrets;
 import org.mixvote.trustee.prover.TrusteeProver;
 
 /** Notes from which list, and with which factors, each blob was actually computed. */
@@ -21,29 +21,32 @@ final class RecordingProver extends ForwardingProver {
   }
 
   @Override
-  public ShuffleDraft shuffleList(ShuffleFactors factors, CiphertextList input) {
-    ShuffleDraft draft = delegate.shuffleList(factors, input);
+  public ShuffleDraft shuffleList(ShuffleSecrets secrets, ListHandle input) {
+    ShuffleDraft draft = delegate.shuffleList(secrets, input);
     Hash inputHash = computeBlobId(input.toRecords());
+    Integer generation =
+        secrets instanceof ShuffleSecrets.TereliusWikstrom(ShuffleFactors factors)
+            ? factors.getGeneration()
+            : null;
     BiConsumer<String, RecordSource> recorder =
         (purpose, records) ->
             context.recordOrigin(
                 computeBlobId(records),
-                new NodeContext.BlobOrigin(
-                    Operation.SHUFFLE, purpose, inputHash, factors.getGeneration()));
+                new NodeContext.BlobOrigin(Operation.SHUFFLE, purpose, inputHash, generation));
     recorder.accept("shuffle_output", draft.output());
     return new ShuffleDraft(
         draft.output(),
         draft.seed(),
-        () -> {
-          ProvenShuffle proven = draft.prover().get();
-          recorder.accept("shuffle_reply", proven.reply());
-          return proven;
+        outputHash -> {
+          ShuffleDraft.Proof proof = draft.prover().apply(outputHash);
+          recorder.accept("shuffle_reply", proof.reply());
+          return proof;
         });
   }
 
   @Override
   public Optional<ProvenShare> createDecryptionShare(
-      Ceremony ceremony, CiphertextList list, IndexRange shard) {
+      Ceremony ceremony, ListHandle list, IndexRange shard) {
     Optional<ProvenShare> share = delegate.createDecryptionShare(ceremony, list, shard);
     share.ifPresent(
         proven ->

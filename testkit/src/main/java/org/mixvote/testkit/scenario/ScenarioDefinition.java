@@ -51,7 +51,14 @@ record ScenarioDefinition(Path file, Load load, Expectations expectations) {
         new JsonMapper(),
         root -> {
           root.requireKnownKeys(
-              List.of("description", "load", "replica_count", "mixer_count", "faults", "expected"));
+              List.of(
+                  "description",
+                  "load",
+                  "manifest_version",
+                  "replica_count",
+                  "mixer_count",
+                  "faults",
+                  "expected"));
           return new ScenarioDefinition(
               file,
               parseLoad(root.getField("load")),

@@ -22,6 +22,7 @@ import org.mixvote.common.MalformedDataException;
 import org.mixvote.common.VerificationException;
 import org.mixvote.crypto.ballot.Ballot;
 import org.mixvote.election.manifest.Manifest;
+import org.mixvote.election.manifest.ShuffleSettings;
 import org.mixvote.election.participant.AddressBook;
 import org.mixvote.election.participant.Role;
 import org.mixvote.election.participant.TrusteeId;
@@ -115,7 +116,8 @@ final class ScenarioRun {
             schedule.replicaCount(),
             schedule.mixerCount(),
             sizing.computeTimeouts(),
-            sizing.computeCascadeSettings());
+            sizing.computeCascadeSettings(),
+            schedule.requiresVersion3() ? null : ShuffleSettings.BAYER_GROTH);
     ScenarioRun run;
     try (LoopbackServer control = new LoopbackServer();
         ScenarioCluster cluster =

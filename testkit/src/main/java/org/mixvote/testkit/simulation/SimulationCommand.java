@@ -5,6 +5,7 @@ import java.util.concurrent.Callable;
 import java.util.concurrent.ExecutionException;
 import java.util.function.Supplier;
 import org.mixvote.testkit.simulation.environment.SimulatedElection;
+import org.mixvote.testkit.simulation.environment.SimulatedRules;
 import org.mixvote.testkit.simulation.plan.SimulationPlan;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
@@ -32,9 +33,7 @@ public final class SimulationCommand implements Callable<Integer> {
       description = "Runs the first seed only, and prints every message and fault.")
   boolean isTracing;
 
-  @Option(
-      names = "--default-rules",
-      description = "Uses manifest version 3 with the default rules and timeouts.")
+  @Option(names = "--default-rules", description = "Uses the default rules and timeouts.")
   boolean hasDefaultRules;
 
   @Option(names = "--help", usageHelp = true, description = "Prints this help.")
@@ -73,7 +72,10 @@ public final class SimulationCommand implements Callable<Integer> {
           }
         };
     SimulationResult result =
-        Simulation.runPlan(new SimulatedElection(hasDefaultRules), plan, tracer);
+        Simulation.runPlan(
+            new SimulatedElection(SimulatedRules.selectForSeed(firstSeed, hasDefaultRules)),
+            plan,
+            tracer);
     result.violation().ifPresent(violation -> violation.printStackTrace(output));
     SimulationReport report = new SimulationReport();
     report.addResult(result);

@@ -14,6 +14,7 @@ import java.util.concurrent.Future;
 import java.util.concurrent.atomic.AtomicLong;
 import org.mixvote.election.result.Outcome;
 import org.mixvote.testkit.simulation.environment.SimulatedElection;
+import org.mixvote.testkit.simulation.environment.SimulatedRules;
 import org.mixvote.testkit.simulation.invariant.Invariant;
 import org.mixvote.testkit.simulation.invariant.InvariantViolationException;
 import org.mixvote.testkit.simulation.plan.Fault;
@@ -43,13 +44,17 @@ final class SimulationReport {
     AtomicLong nextOffset = new AtomicLong();
     Runnable worker =
         () -> {
-          SimulatedElection election = new SimulatedElection(hasDefaultRules);
+          Map<SimulatedRules, SimulatedElection> elections = new EnumMap<>(SimulatedRules.class);
           for (long offset = nextOffset.getAndIncrement();
               offset < seedCount;
               offset = nextOffset.getAndIncrement()) {
+            long seed = firstSeed + offset;
+            SimulatedElection election =
+                elections.computeIfAbsent(
+                    SimulatedRules.selectForSeed(seed, hasDefaultRules),
+                    rules -> new SimulatedElection(rules));
             report.addResult(
-                Simulation.runPlan(
-                    election, SimulationPlan.fromSeed(firstSeed + offset), Instrumentation.NONE));
+                Simulation.runPlan(election, SimulationPlan.fromSeed(seed), Instrumentation.NONE));
           }
         };
     try (ExecutorService executor = Executors.newFixedThreadPool(threadCount)) {

@@ -65,7 +65,10 @@ class PlantedProofBugTest {
 
   private JsonNode runScenario(String faults) throws Exception {
     RecordedRuns.recordRun(
-        directory, "{\"replica_count\": 1, \"mixer_count\": 2, \"faults\": [" + faults + "]}");
+        directory,
+        "{\"manifest_version\": 3, \"replica_count\": 1, \"mixer_count\": 2, \"faults\": ["
+            + faults
+            + "]}");
     return new JsonMapper().readTree(directory.resolve("report.json").toFile());
   }
 

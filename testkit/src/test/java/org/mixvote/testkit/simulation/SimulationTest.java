@@ -20,6 +20,7 @@ import org.mixvote.board.message.Vote;
 import org.mixvote.board.message.VotePhase;
 import org.mixvote.election.result.Outcome;
 import org.mixvote.testkit.simulation.environment.SimulatedElection;
+import org.mixvote.testkit.simulation.environment.SimulatedRules;
 import org.mixvote.testkit.simulation.plan.Fault;
 import org.mixvote.testkit.simulation.plan.SimulationPlan;
 
@@ -37,7 +38,7 @@ class SimulationTest {
 
   @Test
   void randomSeedsPassUnderTheDefaultRules() {
-    SimulatedElection election = new SimulatedElection(/* hasDefaultRules= */ true);
+    SimulatedElection election = new SimulatedElection(SimulatedRules.DEFAULTS);
 
     List<SimulationResult> results =
         LongStream.range(0, REGRESSION_SEED_COUNT)

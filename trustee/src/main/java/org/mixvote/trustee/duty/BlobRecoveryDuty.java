@@ -4,16 +4,18 @@ import java.io.IOException;
 import java.util.List;
 import java.util.Optional;
 import java.util.stream.Stream;
-import org.mixvote.common.Hash;
-import org.mixvote.crypto.elgamal.CiphertextList;
+import org.mixvote.common.VerificationException;
+import org.mixvote.crypto.elgamal.ListHandle;
 import org.mixvote.crypto.records.RecordSource;
 import org.mixvote.crypto.shuffle.ProvenCommitment;
-import org.mixvote.crypto.shuffle.ShuffleFactors;
 import org.mixvote.election.entry.CommitmentMessage;
 import org.mixvote.election.entry.ShuffleMessage;
 import org.mixvote.election.state.ElectionSnapshot;
 import org.mixvote.election.state.cascade.Cascade;
 import org.mixvote.election.state.cascade.Review;
+import org.mixvote.election.verification.BlobRecords;
+import org.mixvote.tlog.blob.Blob;
+import org.mixvote.tlog.blob.StoredBlob;
 import org.mixvote.trustee.board.TrusteeBoard;
 import org.mixvote.trustee.prover.ShuffleDraft;
 
@@ -24,9 +26,11 @@ import org.mixvote.trustee.prover.ShuffleDraft;
  */
 public final class BlobRecoveryDuty implements Duty {
   private final DutyContext context;
+  private final ShufflePreparation preparation;
   private final LostBlobUploader uploader;
 
-  public BlobRecoveryDuty(DutyContext context, TrusteeBoard board) {
+  public BlobRecoveryDuty(DutyContext context, ShufflePreparation preparation, TrusteeBoard board) {
+    this.preparation = preparation;
     this.context = context;
     this.uploader = new LostBlobUploader(context, board);
   }
@@ -47,8 +51,7 @@ public final class BlobRecoveryDuty implements Duty {
           cascade.findKeepList(context.self()).stream().toList(),
           () -> List.of(context.prover().createKeepList(cascade.getInput().getBallotCount())));
       for (ShuffleMessage shuffle : listOwnShuffles(cascade)) {
-        uploader.recoverBlobs(
-            shuffle.getBlobs(), () -> computeShuffle(snapshot, shuffle.inputHash()));
+        uploader.recoverBlobs(shuffle.getBlobs(), () -> computeShuffle(snapshot, shuffle));
       }
     }
   }
@@ -65,12 +68,29 @@ public final class BlobRecoveryDuty implements Duty {
     return List.of(proven.commitment(), proven.proofRecords());
   }
 
-  private List<RecordSource> computeShuffle(ElectionSnapshot snapshot, Hash inputHash) {
-    CiphertextList input = context.pipeline().getList(snapshot, inputHash);
-    int generation = snapshot.cascade().orElseThrow().getGeneration(context.self(), inputHash);
-    ShuffleFactors factors =
-        context.prover().precomputeFactors(snapshot.getElectionKey().orElseThrow(), generation);
-    ShuffleDraft draft = context.prover().shuffleList(factors, input);
-    return List.of(draft.output(), draft.prover().get().reply());
+  /**
+   * Returns nothing unless the output and the whole proof are the logged ones: another proof under
+   * the same masks would reveal the permutation.
+   */
+  private List<RecordSource> computeShuffle(ElectionSnapshot snapshot, ShuffleMessage shuffle) {
+    ListHandle input = context.pipeline().getList(snapshot, shuffle.inputHash());
+    ShuffleDraft draft = context.prover().shuffleList(preparation.restoreSecrets(shuffle), input);
+    Blob output = requireLoggedBlob(draft.output(), shuffle.output());
+    Blob reply =
+        requireLoggedBlob(draft.prover().apply(shuffle.getOutputHash()).reply(), shuffle.reply());
+    return Stream.of(output, reply)
+        .map(blob -> BlobRecords.open(_ -> blob, blob.getReference()))
+        .toList();
+  }
+
+  private static Blob requireLoggedBlob(RecordSource records, StoredBlob logged) {
+    Blob blob = BlobRecords.toBlob(records);
+    if (!blob.getReference().equals(logged.reference())) {
+      throw new VerificationException(
+          "trustee.recomputation",
+          "recomputing the logged blob %s gave another one; this program or machine is faulty"
+              .formatted(logged.reference().id()));
+    }
+    return blob;
   }
 }

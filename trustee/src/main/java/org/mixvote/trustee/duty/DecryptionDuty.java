@@ -9,7 +9,7 @@ import java.util.Optional;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import org.mixvote.crypto.decryption.ProvenShare;
-import org.mixvote.crypto.elgamal.CiphertextList;
+import org.mixvote.crypto.elgamal.ListHandle;
 import org.mixvote.election.entry.DecryptionShareMessage;
 import org.mixvote.election.entry.ShareShard;
 import org.mixvote.election.manifest.Manifest;
@@ -66,7 +66,7 @@ public final class DecryptionDuty implements Duty {
   private boolean computeShards(ElectionSnapshot snapshot)
       throws IOException, InterruptedException {
     StepTimer timer = context.startStep("decrypt", context.self());
-    CiphertextList sealedList = context.bindSealedList(snapshot);
+    ListHandle sealedList = context.bindSealedList(snapshot);
     timer.endPhase("verify_cascade");
     int shardCount = snapshot.getShards().size();
     while (deliveries.size() < shardCount) {
@@ -86,7 +86,7 @@ public final class DecryptionDuty implements Duty {
     return true;
   }
 
-  private boolean computeShard(ElectionSnapshot snapshot, CiphertextList sealedList, int shardIndex)
+  private boolean computeShard(ElectionSnapshot snapshot, ListHandle sealedList, int shardIndex)
       throws InterruptedException {
     Ceremony ceremony = snapshot.getCeremony(context.self().role());
     Optional<ProvenShare> share =

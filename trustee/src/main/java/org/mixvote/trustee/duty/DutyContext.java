@@ -8,15 +8,17 @@ import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 import java.util.function.Supplier;
-import org.mixvote.crypto.elgamal.CiphertextList;
+import org.mixvote.crypto.elgamal.ListHandle;
 import org.mixvote.crypto.records.RecordSource;
 import org.mixvote.election.participant.TrusteeId;
 import org.mixvote.election.state.ElectionSnapshot;
 import org.mixvote.election.state.Phase;
 import org.mixvote.election.state.cascade.Cascade;
+import org.mixvote.election.state.cascade.CascadeStatus;
 import org.mixvote.election.state.cascade.Lease;
 import org.mixvote.math.Parallelism;
 import org.mixvote.tlog.blob.StoredBlob;
+import org.mixvote.transport.Futures;
 import org.mixvote.trustee.board.ViewFeed;
 import org.mixvote.trustee.checkpoint.CheckpointGuard;
 import org.mixvote.trustee.pipeline.AnnouncedShuffle;
@@ -49,20 +51,37 @@ public record DutyContext(
     }
   }
 
-  /** Returns the value of {@code result}, or throws like {@link #requireLiveLease}. */
-  <T> T awaitUnderLease(Future<T> result, Lease lease)
-      throws InterruptedException, ExecutionException {
+  /**
+   * Returns the value of {@code result} or throws its failure, or throws like {@link
+   * #requireLiveLease}.
+   */
+  <T> T awaitUnderLease(Future<T> result, Lease lease) throws IOException, InterruptedException {
     while (true) {
       try {
         return result.get(LEASE_RECHECK_INTERVAL_MS, TimeUnit.MILLISECONDS);
       } catch (TimeoutException _) {
         requireLiveLease(lease);
+      } catch (ExecutionException _) {
+        return Futures.await(result);
       }
     }
   }
 
   boolean isNextHolder(Cascade cascade) {
     return cascade.predictNextHolder().equals(Optional.of(self));
+  }
+
+  /**
+   * Tells whether this is a mixer that holds the lease or is next. The cascade waits for its
+   * shuffle, but not for its verification, unlike a replica's.
+   */
+  boolean isShufflingMixer() {
+    return self.isMixer()
+        && getNewestSnapshot()
+            .cascade()
+            .filter(
+                cascade -> isNextHolder(cascade) || cascade.getStatus(self) == CascadeStatus.LEASED)
+            .isPresent();
   }
 
   AnnouncedShuffle openAnnouncedShuffle(Lease lease) {
@@ -100,8 +119,8 @@ public record DutyContext(
   }
 
   /** Verifies the sealed list and durably makes it the only one that this trustee decrypts. */
-  CiphertextList bindSealedList(ElectionSnapshot snapshot) throws IOException {
-    CiphertextList sealedList = pipeline.verifySealedList(snapshot);
+  ListHandle bindSealedList(ElectionSnapshot snapshot) throws IOException {
+    ListHandle sealedList = pipeline.verifySealedList(snapshot);
     guard.persistCheckpoint();
     directory.bindDecryptedList(snapshot.getSealedListHash().orElseThrow());
     return sealedList;

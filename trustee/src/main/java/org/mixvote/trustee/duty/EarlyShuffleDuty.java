@@ -4,32 +4,32 @@ import java.io.IOException;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 import org.mixvote.common.Hash;
-import org.mixvote.common.MalformedDataException;
-import org.mixvote.crypto.elgamal.CiphertextList;
+import org.mixvote.crypto.elgamal.ListHandle;
 import org.mixvote.election.state.ElectionSnapshot;
 import org.mixvote.election.state.cascade.Cascade;
 import org.mixvote.election.state.cascade.Lease;
 import org.mixvote.tlog.blob.BlobReference;
 import org.mixvote.trustee.board.TrusteeBoard;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /**
- * While this trustee is the next holder, shuffles the announced or pending output in memory.
- * Another holder controls how long reading that list takes, so {@link ShuffleDuty} does not wait
- * for it.
+ * While this trustee is the next holder, starts to shuffle the announced or pending output in
+ * memory. Nothing of it leaves before {@link ShuffleDuty} has the lease of that list.
  */
 public final class EarlyShuffleDuty implements Duty {
-  private static final Logger LOGGER = LoggerFactory.getLogger(EarlyShuffleDuty.class);
-
   private final DutyContext context;
+  private final ShufflePreparation preparation;
   private final ShuffleCache shuffleCache;
   private final TrusteeBoard board;
   private @Nullable Lease awaitedLease;
   private @Nullable Hash speculatedInputHash;
 
-  public EarlyShuffleDuty(DutyContext context, ShuffleCache shuffleCache, TrusteeBoard board) {
+  public EarlyShuffleDuty(
+      DutyContext context,
+      ShufflePreparation preparation,
+      ShuffleCache shuffleCache,
+      TrusteeBoard board) {
     this.context = context;
+    this.preparation = preparation;
     this.shuffleCache = shuffleCache;
     this.board = board;
   }
@@ -39,10 +39,9 @@ public final class EarlyShuffleDuty implements Duty {
     Optional<Cascade> cascade = snapshot.cascade().filter(context::isNextHolder);
     cascade
         .filter(current -> current.getLease().isEmpty() && current.getPendingShuffle().isPresent())
-        .map(current -> current.getShuffles().getLast())
-        .map(pending -> pending.getMessage().getOutputHash())
+        .map(Cascade::getNewestListHash)
         .filter(listHash -> !listHash.equals(speculatedInputHash))
-        .ifPresent(listHash -> shufflePendingList(snapshot, listHash));
+        .ifPresent(listHash -> startShuffle(listHash, shuffleCache.openLoggedList(listHash)));
     Optional<Lease> lease = cascade.flatMap(Cascade::getLease);
     if (lease.isPresent() && !lease.get().equals(awaitedLease)) {
       shuffleAnnouncedList(lease.get());
@@ -52,20 +51,13 @@ public final class EarlyShuffleDuty implements Duty {
   private void shuffleAnnouncedList(Lease lease) throws IOException {
     awaitedLease = lease;
     Optional<BlobReference> output = board.getAnnouncements(lease).awaitOutput();
-    Optional<CiphertextList> list =
-        output.flatMap(context.openAnnouncedShuffle(lease)::decodeOutput);
-    if (list.isPresent()) {
-      speculatedInputHash = output.orElseThrow().id();
-      shuffleCache.computeEarlyShuffle(speculatedInputHash, list.get());
-    }
+    output
+        .flatMap(announced -> preparation.openAnnouncedList(lease, announced))
+        .ifPresent(list -> startShuffle(output.orElseThrow().id(), list));
   }
 
-  private void shufflePendingList(ElectionSnapshot snapshot, Hash listHash) {
-    speculatedInputHash = listHash;
-    try {
-      shuffleCache.computeEarlyShuffle(listHash, context.pipeline().getList(snapshot, listHash));
-    } catch (MalformedDataException exception) {
-      LOGGER.info("pending list {} cannot be decoded: {}", listHash, exception.getMessage());
-    }
+  private void startShuffle(Hash inputHash, ListHandle input) {
+    speculatedInputHash = inputHash;
+    shuffleCache.startEarlyShuffle(inputHash, input);
   }
 }

@@ -9,11 +9,11 @@ import org.mixvote.math.Point;
  * Holds the re-encryption factors of one election key and generation. They stay in memory: they
  * reveal the permutation, and a restarted trustee recomputes them from its key file.
  */
-public final class FactorCache {
+final class FactorCache {
   private final DutyContext context;
   private volatile @Nullable ShuffleFactors cachedFactors;
 
-  public FactorCache(DutyContext context) {
+  FactorCache(DutyContext context) {
     this.context = context;
   }
 

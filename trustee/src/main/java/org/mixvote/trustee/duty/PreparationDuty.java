@@ -30,6 +30,9 @@ public final class PreparationDuty implements Duty {
     if (!isInputLoaded && cascade.getShuffles().isEmpty()) {
       loadInput(snapshot, cascade);
     }
+    if (!snapshot.manifest().getShuffleScheme().hasCommitments()) {
+      return;
+    }
     Cascade newest = context.getNewestSnapshot().cascade().orElseThrow();
     Stream.concat(
             newest.getLease().map(Lease::holder).stream(), newest.predictNextHolder().stream())

@@ -39,7 +39,8 @@ public final class ReceptionDuty implements Duty {
 
   private void receiveOutput(Lease lease) throws IOException {
     Optional<BlobReference> output = board.getAnnouncements(lease).awaitOutput();
-    if (output.isPresent()) {
+    // A mixer that is next reads the list in its prover, and verifies later.
+    if (output.isPresent() && !context.isShufflingMixer()) {
       StepTimer timer = context.startStep("receive_output", lease.holder());
       context.openAnnouncedShuffle(lease).decodeOutput(output.get());
       timer.endStep("decode");

@@ -5,20 +5,19 @@ import java.util.List;
 import java.util.Optional;
 import java.util.OptionalInt;
 import java.util.concurrent.CancellationException;
-import java.util.concurrent.ExecutionException;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
+import org.mixvote.common.Hash;
 import org.mixvote.common.MalformedDataException;
-import org.mixvote.crypto.records.RecordSource;
-import org.mixvote.crypto.shuffle.ProvenShuffle;
+import org.mixvote.common.VerificationException;
+import org.mixvote.election.entry.Logged;
 import org.mixvote.election.entry.ReadyMessage;
 import org.mixvote.election.entry.ShuffleMessage;
 import org.mixvote.election.state.ElectionSnapshot;
 import org.mixvote.election.state.cascade.Cascade;
 import org.mixvote.election.state.cascade.Lease;
 import org.mixvote.election.state.cascade.LeaseRecord;
-import org.mixvote.tlog.blob.StoredBlob;
-import org.mixvote.trustee.duty.ShuffleCache.ComputedShuffle;
+import org.mixvote.trustee.prover.ShuffleDraft;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -28,24 +27,23 @@ public final class ShuffleDuty implements Duty {
   private static final Logger LOGGER = LoggerFactory.getLogger(ShuffleDuty.class);
 
   private final DutyContext context;
-  private final FactorCache factorCache;
+  private final ShufflePreparation preparation;
   private final ShuffleCache shuffleCache;
   private final Predicate<ElectionSnapshot> mayPostReady;
   private final Predicate<ElectionSnapshot> isLeaseSuspended;
-  private @Nullable StoredBlob keepList;
   private @Nullable Lease abandonedLease;
 
   private @Nullable ShuffleMessage shuffleMessage;
 
   public ShuffleDuty(
       DutyContext context,
-      FactorCache factorCache,
+      ShufflePreparation preparation,
       ShuffleCache shuffleCache,
       Predicate<ElectionSnapshot> mayPostReady,
       Predicate<ElectionSnapshot> isLeaseSuspended) {
     this.shuffleCache = shuffleCache;
     this.context = context;
-    this.factorCache = factorCache;
+    this.preparation = preparation;
     this.mayPostReady = mayPostReady;
     this.isLeaseSuspended = isLeaseSuspended;
   }
@@ -61,13 +59,14 @@ public final class ShuffleDuty implements Duty {
     if (cascade.getSealedListHash().isPresent()
         || cascade.findShuffle(context.self()).isPresent()) {
       shuffleCache.discardShuffle();
-      factorCache.discardFactors();
+      preparation.discardFactors();
     } else if (lease.isPresent()) {
       publishShuffle(lease.get());
     } else if (readyAttempt.isPresent()) {
       publishReady(snapshot, cascade, readyAttempt.getAsInt());
     } else {
-      prepareAfterVoidedLease(snapshot, cascade);
+      shuffleCache.discardSupersededShuffle();
+      prepareAfterVoidedLease(cascade);
     }
   }
 
@@ -93,7 +92,7 @@ public final class ShuffleDuty implements Duty {
   }
 
   /** A voided holder posts no new {@code Ready}, but its next input needs the next generation. */
-  private void prepareAfterVoidedLease(ElectionSnapshot snapshot, Cascade cascade) {
+  private void prepareAfterVoidedLease(Cascade cascade) {
     List<LeaseRecord> ownLeases =
         cascade.getLeaseHistory().stream()
             .filter(granted -> granted.lease().holder().equals(context.self()))
@@ -101,81 +100,90 @@ public final class ShuffleDuty implements Duty {
     if (!ownLeases.isEmpty() && ownLeases.getLast().isVoided()) {
       int newestGeneration =
           ownLeases.stream().mapToInt(granted -> granted.lease().generation()).max().orElseThrow();
-      factorCache.prepareFactors(snapshot.getElectionKey().orElseThrow(), newestGeneration + 1);
+      preparation.prepareFactors(newestGeneration + 1);
     }
   }
 
   /** Finishes all work that does not depend on the input, so that it costs no lease time. */
   private void publishReady(ElectionSnapshot snapshot, Cascade cascade, int attempt)
       throws IOException, InterruptedException {
-    if (keepList == null || needsNewUpload(keepList, attempt)) {
-      StepTimer timer = context.startStep("ready", context.self());
-      RecordSource records = context.prover().createKeepList(cascade.getInput().getBallotCount());
-      timer.endPhase("shrink_commitment");
-      try (Upload upload = new Upload(context, records)) {
-        keepList = upload.awaitStorage();
-      }
-      timer.endStep("upload");
-    }
-    ReadyMessage ready = new ReadyMessage(attempt, keepList);
+    ReadyMessage ready =
+        preparation.prepareReady(
+            cascade, attempt, () -> mayPostReady.test(context.getNewestSnapshot()));
     // A late Ready forfeits a mixer's first turn, whereas heartbeats can extend that turn.
     if (context.self().isMixer() && snapshot.manifest().getRules().cascade().allowsWaivers()) {
       context.publisher().publishMessage(ready);
     }
-    factorCache.prepareFactors(
-        snapshot.getElectionKey().orElseThrow(),
-        cascade.getGeneration(context.self(), cascade.getCurrentListHash()));
+    preparation.prepareFactors(cascade.getGeneration(context.self(), cascade.getCurrentListHash()));
     if (mayPostReady.test(context.getNewestSnapshot())) {
       context.publisher().publishMessage(ready);
     }
   }
 
-  private boolean needsNewUpload(StoredBlob storedKeepList, int attempt) {
-    ElectionSnapshot snapshot = context.getNewestSnapshot();
-    return !snapshot.blobs().contains(storedKeepList.reference())
-        && context.publisher().hasStaleAcknowledgements(new ReadyMessage(attempt, storedKeepList))
-        && mayPostReady.test(snapshot);
-  }
-
   private ShuffleMessage uploadShuffle(Lease lease) throws IOException, InterruptedException {
     StepTimer timer = context.startStep("shuffle", context.self());
-    // Commit point: no byte that depends on the generation leaves before both writes are durable.
-    context.guard().persistCheckpoint();
-    context.directory().bindGeneration(lease.generation(), lease.inputHash());
+    // Commit point: no byte of the shuffle leaves before the binding is durable.
+    preparation.bindLease(lease);
     timer.endPhase("bind");
-    ComputedShuffle shuffle = shuffleCache.computeLeasedShuffle(lease);
+    ShuffleJob job = awaitOutput(lease);
+    ShuffleJob.Output shuffle = context.awaitUnderLease(job.getOutput(), lease);
+    requireRepeatedOutput(lease, shuffle.list().getReference().id());
     timer.endPhase("compute_output");
     // A voided holder can get the next lease at once, which must not carry this lease's blobs.
     Runnable leaseCheck = () -> context.requireLiveLease(lease);
     leaseCheck.run();
-    try (Upload output = new Upload(context, shuffle.output())) {
-      context.publisher().announceSeed(shuffle.seed().get());
+    try (Upload output = new Upload(context, shuffle.list())) {
+      Optional<Hash> seed = shuffle.seed().get();
+      if (seed.isPresent()) {
+        context.publisher().announceSeed(seed.get());
+      }
       timer.endPhase("hash");
-      ProvenShuffle proven = awaitProof(shuffle, lease);
+      ShuffleDraft.Proof proof = context.awaitUnderLease(job.getProof(), lease);
       timer.endPhase("prove");
       leaseCheck.run();
-      try (Upload reply = new Upload(context, proven.reply())) {
+      try (Upload reply = new Upload(context, proof.reply())) {
         ShuffleMessage message =
             new ShuffleMessage(
                 lease.attempt(),
                 lease.inputHash(),
                 output.awaitStorage(leaseCheck),
                 reply.awaitStorage(leaseCheck),
-                proven.proof());
+                proof.inline());
         timer.endStep("upload");
         return message;
       }
     }
   }
 
-  private ProvenShuffle awaitProof(ComputedShuffle shuffle, Lease lease)
-      throws InterruptedException {
+  /**
+   * Returns a job that has its output. An early one can fail with its announcement, so one more is
+   * tried at once.
+   */
+  private ShuffleJob awaitOutput(Lease lease) throws IOException, InterruptedException {
+    ShuffleJob job = shuffleCache.startLeasedShuffle(lease);
     try {
-      return context.awaitUnderLease(shuffle.proof(), lease);
-    } catch (ExecutionException exception) {
-      shuffleCache.discardShuffle();
-      throw new IllegalStateException(
-          "proving the shuffle of list " + shuffle.inputHash() + " failed", exception);
+      context.awaitUnderLease(job.getOutput(), lease);
+      return job;
+    } catch (IOException exception) {
+      LOGGER.info("list {} is read again: {}", lease.inputHash(), exception.toString());
+      return shuffleCache.startLeasedShuffle(lease);
+    }
+  }
+
+  /** Two outputs for one input can reveal the permutation, so a fault must not release a second. */
+  private void requireRepeatedOutput(Lease lease, Hash outputHash) {
+    for (Logged<ShuffleMessage> voided :
+        context.getNewestSnapshot().cascade().orElseThrow().getVoidedShuffles()) {
+      ShuffleMessage logged = voided.message();
+      if (voided.author().equals(context.self())
+          && logged.inputHash().equals(lease.inputHash())
+          && !logged.getOutputHash().equals(outputHash)) {
+        throw new VerificationException(
+            "trustee.recomputation",
+            "the shuffle of list %s is %s, but log entry %s has %s; this program or machine is faulty"
+                .formatted(
+                    lease.inputHash(), outputHash, voided.logIndex(), logged.getOutputHash()));
+      }
     }
   }
 }

@@ -13,7 +13,6 @@ import org.mixvote.common.VerificationException;
 import org.mixvote.election.participant.TrusteeId;
 import org.mixvote.election.state.ElectionSnapshot;
 import org.mixvote.election.state.cascade.Cascade;
-import org.mixvote.election.state.cascade.CascadeStatus;
 import org.mixvote.election.state.cascade.Lease;
 import org.mixvote.election.state.cascade.Review;
 import org.mixvote.election.state.cascade.ReviewStatus;
@@ -56,9 +55,11 @@ public final class VerificationDuty implements Duty {
       }
       current = context.getNewestSnapshot();
     }
-    context.pipeline().verifyCheckedShuffles(current);
+    verifyDueShuffles(current);
     Optional<Lease> lease = current.cascade().flatMap(Cascade::getLease);
-    if (lease.isPresent() && !lease.get().equals(awaitedLease)) {
+    if (current.manifest().getShuffleScheme().hasCommitments()
+        && lease.isPresent()
+        && !lease.get().equals(awaitedLease)) {
       awaitedLease = lease.get();
       computeAnnouncedSums(lease.get());
     }
@@ -83,20 +84,36 @@ public final class VerificationDuty implements Duty {
         "verify_shuffle",
         snapshot.cascade().stream()
             .flatMap(cascade -> cascade.getShuffles().stream())
-            .filter(review -> !review.isPending() || !awaitsOwnLease),
+            .filter(review -> !review.isPending() || !awaitsOwnLease)
+            .filter(review -> !isLeftToVerdictDuty(snapshot, review)),
         processedShuffles,
         author -> checkOrDeferShuffle(snapshot, author));
   }
 
-  /** The cascade waits for a mixer's shuffle but not for its verification, unlike a replica's. */
+  /**
+   * A verdict would otherwise wait while this thread starts on the next step. Terelius-Wikström
+   * sums over the next announcement need this step processed first.
+   */
+  private boolean isLeftToVerdictDuty(ElectionSnapshot snapshot, Review<?> review) {
+    return review.awaitsVerdict(context.self())
+        && !snapshot.manifest().getShuffleScheme().hasCommitments();
+  }
+
+  private void verifyDueShuffles(ElectionSnapshot snapshot) {
+    Runnable verification = () -> context.pipeline().verifyDueShuffles(snapshot);
+    if (context.isShufflingMixer()) {
+      Parallelism.runAtLowPriority(verification);
+    } else {
+      verification.run();
+    }
+  }
+
   private Optional<VerificationException> checkOrDeferShuffle(
       ElectionSnapshot snapshot, TrusteeId author) {
     Supplier<StepStatus> verification =
         () -> context.pipeline().verifyOrDeferShuffles(snapshot, author);
-    boolean isHolder =
-        snapshot.cascade().orElseThrow().getStatus(context.self()) == CascadeStatus.LEASED;
     StepStatus status =
-        isNextMixer() || (isHolder && context.self().isMixer())
+        context.isShufflingMixer()
             ? Parallelism.callAtLowPriority(verification)
             : verification.get();
     return status == StepStatus.CHECKED

@@ -21,7 +21,7 @@ import org.mixvote.trustee.node.NodeMonitor;
 import org.mixvote.trustee.node.ResourceStack;
 import org.mixvote.trustee.node.TrusteeNode;
 import org.mixvote.trustee.relay.BlobRelay;
-import org.mixvote.trustee.relay.RelayStorage;
+import org.mixvote.trustee.storage.TrusteeDirectory;
 
 /** A running mixer: a trustee, its connections to the replicas, and its listeners. */
 public final class Mixer implements AutoCloseable {
@@ -74,18 +74,22 @@ public final class Mixer implements AutoCloseable {
               Math.clamp(coreCount / CORES_PER_EVENT_LOOP, 1, MAXIMUM_EVENT_LOOP_COUNT));
       // Closing Vert.x closes both listeners.
       resources.addResource(() -> vertx.close().await());
+      ChunkSpool spool =
+          new ChunkSpool(
+              TrusteeDirectory.getCacheDirectory(configuration.dataDirectory()).resolve("relay"));
       BlobRelay relay =
           new BlobRelay(
               vertx,
               configuration.manifest(),
               configuration.addresses(),
               configuration.key(),
-              RelayStorage.NONE);
+              spool);
       resources.addResource(relay);
-      RemoteBoard board = new RemoteBoard(vertx, configuration, relay);
+      RemoteBoard board = new RemoteBoard(vertx, configuration, relay, spool);
       resources.addResource(board);
       Trustee trustee = TrusteeNode.startTrustee(vertx, configuration.addresses(), options, board);
       resources.addResource(trustee);
+      spool.startDeleting(trustee::isDispensable);
       resources.addResource(
           HeartbeatSender.startSending(
               vertx, configuration, decorator.heartbeat().apply(() -> canStillShuffle(trustee))));

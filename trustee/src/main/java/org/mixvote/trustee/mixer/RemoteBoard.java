@@ -4,9 +4,9 @@ import io.vertx.core.Vertx;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import org.mixvote.client.board.BoardConnection;
-import org.mixvote.client.board.BoardSource;
 import org.mixvote.client.board.LogFollower;
 import org.mixvote.client.board.PrefetchingBlob;
 import org.mixvote.client.board.TransferWindow;
@@ -17,6 +17,7 @@ import org.mixvote.election.manifest.Manifest;
 import org.mixvote.election.participant.KeyFile;
 import org.mixvote.election.state.cascade.Lease;
 import org.mixvote.tlog.blob.Blob;
+import org.mixvote.tlog.blob.BlobDescriptor;
 import org.mixvote.tlog.blob.BlobReference;
 import org.mixvote.tlog.blob.StoredBlob;
 import org.mixvote.tlog.checkpoint.CertifiedCheckpoint;
@@ -39,8 +40,10 @@ final class RemoteBoard implements TrusteeBoard, AutoCloseable {
   private final TransferWindow downloadWindow = new TransferWindow(DOWNLOAD_TARGET_DURATION);
   private final BoardConnection connection;
   private final BlobRelay relay;
+  private final ChunkSpool spool;
 
-  RemoteBoard(Vertx vertx, MixerConfiguration configuration, BlobRelay relay) {
+  RemoteBoard(Vertx vertx, MixerConfiguration configuration, BlobRelay relay, ChunkSpool spool) {
+    this.spool = spool;
     this.relay = relay;
     manifest = configuration.manifest();
     key = configuration.key();
@@ -62,6 +65,9 @@ final class RemoteBoard implements TrusteeBoard, AutoCloseable {
         TrusteeDirectory.getCacheDirectory(dataDirectory).resolve("log"),
         (snapshot, checkpoint) -> {
           relay.recordSnapshot(snapshot);
+          if (snapshot.getOutcome().isPresent()) {
+            spool.deleteAll();
+          }
           views.publishView(new BoardView(snapshot, checkpoint));
         });
   }
@@ -95,7 +101,7 @@ final class RemoteBoard implements TrusteeBoard, AutoCloseable {
 
   @Override
   public Blob openBlob(BlobReference reference) throws IOException {
-    return relay.openBlob(reference, this::openReplicaBlob);
+    return relay.openBlob(reference, this::openStoredBlob);
   }
 
   @Override
@@ -119,11 +125,18 @@ final class RemoteBoard implements TrusteeBoard, AutoCloseable {
     connection.close();
   }
 
-  private Blob openReplicaBlob(BlobReference reference) throws IOException {
-    BoardSource source = connection.getSource();
+  private Blob openStoredBlob(BlobReference reference) throws IOException {
+    Optional<BlobDescriptor> spooled = spool.findDescriptor(reference);
     return new PrefetchingBlob(
-        source.readDescriptor(reference),
-        (descriptor, chunkIndex) ->
-            downloadWindow.runTransfer(() -> source.readChunk(descriptor, chunkIndex)));
+        spooled.isPresent() ? spooled.get() : connection.getSource().readDescriptor(reference),
+        this::loadChunk);
+  }
+
+  private byte[] loadChunk(BlobDescriptor descriptor, int chunkIndex) throws IOException {
+    Optional<byte[]> spooled = spool.findChunk(descriptor, chunkIndex);
+    return spooled.isPresent()
+        ? spooled.get()
+        : downloadWindow.runTransfer(
+            () -> connection.getSource().readChunk(descriptor, chunkIndex));
   }
 }

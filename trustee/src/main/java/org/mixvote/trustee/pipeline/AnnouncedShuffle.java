@@ -17,7 +17,7 @@ import org.slf4j.LoggerFactory;
 /**
  * Starts the verification of a step from what its holder announces. An announcement is not
  * evidence, so no method reports a defect or a failed read, and all of them stop when the step is
- * cancelled.
+ * cancelled. Only the Terelius-Wikström proof has sums before its entry.
  */
 public final class AnnouncedShuffle {
   private static final Logger LOGGER = LoggerFactory.getLogger(AnnouncedShuffle.class);
@@ -36,8 +36,7 @@ public final class AnnouncedShuffle {
    * Decodes and hashes {@code output} as it arrives. Returns it, if the step still needs it then.
    */
   public Optional<CiphertextList> decodeOutput(BlobReference output) {
-    return computeSpeculatively(
-            List.of(output), () -> verifier.decodeStatement(step, output).getOutput())
+    return computeSpeculatively(List.of(output), () -> verifier.decodeOutput(step, output))
         .filter(_ -> step.needsBlob(output));
   }
 
@@ -46,14 +45,18 @@ public final class AnnouncedShuffle {
    * seed}.
    */
   public void sumInput(Hash seed) {
-    computeSpeculatively(List.of(), () -> verifier.sumInput(step, seed));
+    if (verifier instanceof TereliusWikstromStepVerifier sums) {
+      computeSpeculatively(List.of(), () -> sums.sumInput(step, seed));
+    }
   }
 
   /** Computes the sums over {@code reply} as it arrives, at most until the next lease. */
   public void sumReply(BlobReference output, BlobReference reply) {
     BooleanSupplier isStopped = () -> !step.needsBlob(output) || steps.hasLaterLease(step);
-    computeSpeculatively(
-        List.of(output, reply), () -> verifier.sumReply(step, output, reply, isStopped));
+    if (verifier instanceof TereliusWikstromStepVerifier sums) {
+      computeSpeculatively(
+          List.of(output, reply), () -> sums.sumReply(step, output, reply, isStopped));
+    }
   }
 
   private <T> Optional<T> computeSpeculatively(List<BlobReference> blobs, Supplier<T> computation) {

@@ -5,9 +5,8 @@ import java.util.List;
 import java.util.Optional;
 import org.mixvote.common.Hash;
 import org.mixvote.common.VerificationException;
-import org.mixvote.crypto.elgamal.CiphertextList;
+import org.mixvote.crypto.elgamal.ListHandle;
 import org.mixvote.crypto.records.PointCache;
-import org.mixvote.crypto.shuffle.ShuffleSession;
 import org.mixvote.election.entry.Logged;
 import org.mixvote.election.entry.ShuffleMessage;
 import org.mixvote.election.manifest.Manifest;
@@ -16,13 +15,16 @@ import org.mixvote.election.state.ElectionSnapshot;
 import org.mixvote.election.state.cascade.Cascade;
 import org.mixvote.election.state.cascade.Lease;
 import org.mixvote.election.state.cascade.Review;
+import org.mixvote.election.verification.BayerGrothVerifier;
 import org.mixvote.election.verification.CascadeChecker;
 import org.mixvote.election.verification.CascadeVerifier;
 import org.mixvote.election.verification.DecryptionVerifier;
-import org.mixvote.election.verification.Defects;
+import org.mixvote.election.verification.ProofVerifier;
 import org.mixvote.election.verification.ReviewFinding;
+import org.mixvote.election.verification.TereliusWikstromVerifier;
 import org.mixvote.election.verification.TranscriptVerifier;
 import org.mixvote.tlog.blob.BlobReader;
+import org.mixvote.tlog.blob.BlobReference;
 
 /**
  * A trustee's verification at the pace of the cascade. It returns the findings of {@link
@@ -35,7 +37,6 @@ import org.mixvote.tlog.blob.BlobReader;
 public final class CascadePipeline implements CascadeChecker {
   private final BlobReader blobs;
   private final CascadeVerifier plainVerifier;
-  private final CommitmentCache commitments;
   private final StepTable steps;
   private final StepVerifier stepVerifier;
   private final Memo<Hash, DecryptionChecker> decryptions = new Memo<>(1);
@@ -43,24 +44,34 @@ public final class CascadePipeline implements CascadeChecker {
   /**
    * Creates the pipeline of one log.
    *
-   * @param cacheDirectory stores which shuffles are valid, the generators and the verified
-   *     commitments, 64 bytes for each roll entry and trustee; its files are trusted, so only this
-   *     node may be able to write there
+   * @param self the trustee whose verdicts, if it is a replica, the cascade awaits
+   * @param cacheDirectory stores which shuffles are valid and, for the Terelius-Wikström proof, the
+   *     generators and the verified commitments, 64 bytes for each roll entry and trustee; its
+   *     files are trusted, so only this node may be able to write there
    */
-  public CascadePipeline(Manifest manifest, BlobReader blobs, Optional<Path> cacheDirectory) {
+  public CascadePipeline(
+      Manifest manifest, TrusteeId self, BlobReader blobs, Optional<Path> cacheDirectory) {
     PointCache cache = cacheDirectory.<PointCache>map(DiskPointCache::new).orElse(PointCache.NONE);
+    ValidShuffleCache validShuffles = new ValidShuffleCache(cacheDirectory);
     this.blobs = blobs;
     this.plainVerifier = new CascadeVerifier(manifest, blobs, cache);
-    this.commitments =
-        new CommitmentCache(manifest, plainVerifier.getTereliusWikstromVerifier(), cache);
     this.steps = new StepTable(blobs);
     this.stepVerifier =
-        new StepVerifier(plainVerifier, commitments, steps, new ValidShuffleCache(cacheDirectory));
+        switch (plainVerifier.getProofVerifier()) {
+          case TereliusWikstromVerifier verifier ->
+              new TereliusWikstromStepVerifier(
+                  plainVerifier,
+                  new CommitmentCache(manifest, verifier, cache),
+                  steps,
+                  validShuffles);
+          case BayerGrothVerifier verifier ->
+              new BayerGrothStepVerifier(verifier, new RunPolicy(self), steps, validShuffles);
+        };
   }
 
-  /** Returns the session, so that this node's prover shares its generators. */
-  public ShuffleSession getShuffleSession() {
-    return plainVerifier.getTereliusWikstromVerifier().getSession();
+  /** Returns the plain verifier, so that this node's prover shares its generators. */
+  public ProofVerifier getProofVerifier() {
+    return plainVerifier.getProofVerifier();
   }
 
   /** Lets running work be cancelled or deferred according to {@code snapshot}. Does not block. */
@@ -70,11 +81,12 @@ public final class CascadePipeline implements CascadeChecker {
 
   /** Does the part of {@link #checkShuffle} that needs only the holder's logged keep list. */
   public void prepareShuffle(ElectionSnapshot snapshot, TrusteeId holder) {
-    // Waiting keeps successive calls from holding every trustee's commitment in memory at once.
-    // The step's check reports a defect.
-    Defects.findDefect(
-        CascadeVerifier.SHUFFLE_ENCODING_CHECK,
-        () -> commitments.hashPrefix(snapshot, holder).oracleInput().awaitHashing());
+    stepVerifier.prepareStep(snapshot, holder);
+  }
+
+  /** Tells whether {@code blob} is of a step that this trustee will not read again. */
+  public boolean isDispensable(BlobReference blob) {
+    return steps.isDispensable(blob);
   }
 
   /** Tells whether verification is close enough to the live lease to decode its output. */
@@ -90,9 +102,8 @@ public final class CascadePipeline implements CascadeChecker {
   }
 
   /**
-   * Processes the logged shuffles in order, up to the author's. Once a shuffle is accepted and its
-   * output leased, what remains of it is merged into the next one, which costs a quarter as much.
-   * An undecided one is merged if the next is logged, in batches of at most 3.
+   * Processes the logged shuffles in order, up to the author's, and merges each into the next as
+   * far as the proof and the verdicts allow.
    *
    * @return whether the author's step is checked or deferred; or cancelled, if it is voided or
    *     follows an invalid undecided one
@@ -107,15 +118,30 @@ public final class CascadePipeline implements CascadeChecker {
         return StepStatus.CANCELLED;
       }
       if (step.isOpen()) {
-        verifyCheckedShuffles(snapshot);
+        verifyDueShuffles(snapshot);
+        if (steps.isObsolete(step)) {
+          return StepStatus.CANCELLED;
+        }
         stepVerifier.checkOrDeferStep(step);
       }
       if (shuffle.getAuthor().equals(author)) {
+        if (step.getStatus() == StepStatus.DEFERRED) {
+          stepVerifier.checkDueSteps();
+        }
         verifyCheckedShuffles(snapshot);
         return step.getStatus();
       }
     }
     throw new IllegalArgumentException("the log has no shuffle of " + author);
+  }
+
+  /**
+   * Checks the deferred steps that may wait no longer, and calls {@link #verifyCheckedShuffles}.
+   */
+  public void verifyDueShuffles(ElectionSnapshot snapshot) {
+    verifyCheckedShuffles(snapshot);
+    stepVerifier.checkDueSteps();
+    verifyCheckedShuffles(snapshot);
   }
 
   /** Requires that the board's decisions agree with the checked steps. Computes nothing. */
@@ -133,7 +159,7 @@ public final class CascadePipeline implements CascadeChecker {
   @Override
   public Optional<VerificationException> checkCommitment(
       ElectionSnapshot snapshot, TrusteeId author) {
-    return commitments.checkCommitment(snapshot, author);
+    return stepVerifier.checkCommitment(snapshot, author);
   }
 
   @Override
@@ -154,13 +180,13 @@ public final class CascadePipeline implements CascadeChecker {
   }
 
   @Override
-  public CiphertextList getList(ElectionSnapshot snapshot, Hash listHash) {
+  public ListHandle getList(ElectionSnapshot snapshot, Hash listHash) {
     recordSnapshot(snapshot);
     return steps.getList(listHash);
   }
 
   /** Returns the result of {@link TranscriptVerifier#verifySealedList}; nothing stays deferred. */
-  public CiphertextList verifySealedList(ElectionSnapshot snapshot) {
+  public ListHandle verifySealedList(ElectionSnapshot snapshot) {
     verifyOrDeferShuffles(
         snapshot, snapshot.cascade().orElseThrow().getShuffles().getLast().getAuthor());
     return new TranscriptVerifier(snapshot.manifest(), blobs, this)

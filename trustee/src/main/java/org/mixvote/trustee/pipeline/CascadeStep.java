@@ -4,19 +4,15 @@ import java.io.IOException;
 import java.util.Optional;
 import java.util.function.BooleanSupplier;
 import java.util.function.Function;
-import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
-import org.mixvote.common.Hash;
 import org.mixvote.common.VerificationException;
 import org.mixvote.crypto.elgamal.CiphertextList;
 import org.mixvote.crypto.records.RecordSource;
-import org.mixvote.crypto.shuffle.BatchedInput;
-import org.mixvote.crypto.shuffle.DeferredSums;
-import org.mixvote.crypto.shuffle.ReplySums;
-import org.mixvote.crypto.shuffle.ShuffleVerifier;
 import org.mixvote.election.entry.Logged;
 import org.mixvote.election.entry.ShuffleMessage;
+import org.mixvote.election.state.ElectionSnapshot;
 import org.mixvote.election.state.cascade.Lease;
+import org.mixvote.election.state.cascade.Review;
 import org.mixvote.election.verification.BlobRecords;
 import org.mixvote.tlog.blob.Blob;
 import org.mixvote.tlog.blob.BlobDescriptor;
@@ -24,23 +20,13 @@ import org.mixvote.tlog.blob.BlobReader;
 import org.mixvote.tlog.blob.BlobReference;
 
 /**
- * Everything that a trustee computes for the shuffle of one lease: the statement, the sums over the
- * input and over the reply, and the finding. Each is stored with the values on which it depends, so
- * work on an announcement is reused only if the logged entry agrees with it.
+ * What a trustee knows of the shuffle of one lease: its entry, its decoded output and the finding.
  *
  * <p>The monitor is held while the output is decoded, so that concurrent callers share the result.
- * Only {@link StepVerifier} computes sums. Cancelling and releasing never block.
+ * Cancelling and releasing never block.
  */
 final class CascadeStep {
-  /** {@code statement} is absent if only the list was requested, or the step is no longer open. */
-  private record Output(
-      BlobReference reference, CiphertextList list, @Nullable ShuffleVerifier statement) {}
-
-  private record InputTerms(DeferredSums deferred, BatchedInput sums) {}
-
-  private record ReplyKey(BlobReference output, BlobReference reply, DeferredSums deferred) {}
-
-  private record ReplyTerms(ReplyKey key, ReplySums sums) {}
+  private record Output(BlobReference reference, CiphertextList list) {}
 
   private final Lease lease;
   private final BlobReader blobs;
@@ -48,8 +34,7 @@ final class CascadeStep {
   private volatile Optional<Logged<ShuffleMessage>> entry = Optional.empty();
   private volatile Optional<VerificationException> defect = Optional.empty();
   private volatile @Nullable Output output;
-  private volatile @Nullable InputTerms inputTerms;
-  private volatile @Nullable ReplyTerms replyTerms;
+  private final StepSums sums = new StepSums(this);
 
   CascadeStep(Lease lease, BlobReader blobs) {
     this.lease = lease;
@@ -89,53 +74,42 @@ final class CascadeStep {
     return defect;
   }
 
+  boolean hasDefect() {
+    return status == StepStatus.CHECKED && defect.isPresent();
+  }
+
   /** Tells whether verifying {@code blob} can still contribute to this step's finding. */
   boolean needsBlob(BlobReference blob) {
-    return isOpen()
-        && (entry.isEmpty()
-            || getMessage().getBlobs().stream()
-                .anyMatch(logged -> logged.reference().equals(blob)));
+    return isOpen() && (entry.isEmpty() || namesBlob(blob));
+  }
+
+  boolean namesBlob(BlobReference blob) {
+    return getMessage().getBlobs().stream().anyMatch(logged -> logged.reference().equals(blob));
   }
 
   /** Returns the logged output. It does not need the holder's commitment. */
   CiphertextList getOutputList() {
-    BlobReference reference = getMessage().output().reference();
-    return findOutput(reference).orElseGet(() -> decodeList(reference)).list();
+    return decodeList(
+        getMessage().output().reference(), reference -> BlobRecords.open(blobs, reference));
   }
 
-  /** Returns the statement with the output {@code reference}, which {@code decoder} reads once. */
-  synchronized ShuffleVerifier decodeStatement(
-      BlobReference reference, Function<RecordSource, ShuffleVerifier> decoder) {
-    ShuffleVerifier statement = findOutput(reference).map(Output::statement).orElse(null);
-    if (statement == null) {
-      statement = decoder.apply(openRecords(reference));
-      output = new Output(reference, statement.getOutput(), statement);
-    }
-    return statement;
+  /** Decodes {@code output} as it arrives, for as long as this step needs it. */
+  CiphertextList decodeAnnouncedList(BlobReference output) {
+    return decodeList(output, this::openRecords);
   }
 
-  BatchedInput getInputSums(Hash seed, DeferredSums deferred, Supplier<BatchedInput> computation) {
-    InputTerms terms = inputTerms;
-    if (terms == null || !terms.sums().seed().equals(seed) || !terms.deferred().equals(deferred)) {
-      terms = new InputTerms(deferred, computation.get());
-      inputTerms = terms;
-    }
-    return terms.sums();
+  StepSums getSums() {
+    return sums;
   }
 
-  /** Returns the sums over {@code reply}, with the segments that earlier callers have computed. */
-  ReplySums getReplySums(
-      BlobReference outputReference,
-      BlobReference reply,
-      DeferredSums deferred,
-      Function<RecordSource, ReplySums> factory) {
-    ReplyKey key = new ReplyKey(outputReference, reply, deferred);
-    ReplyTerms terms = replyTerms;
-    if (terms == null || !terms.key().equals(key)) {
-      terms = new ReplyTerms(key, factory.apply(openRecords(reply)));
-      replyTerms = terms;
-    }
-    return terms.sums();
+  /**
+   * Returns the review of this step's entry in {@code snapshot}, unless it is voided or not logged.
+   */
+  Optional<Review<ShuffleMessage>> findReview(ElectionSnapshot snapshot) {
+    return snapshot
+        .cascade()
+        .flatMap(cascade -> cascade.findShuffle(lease.holder()))
+        .filter(review -> lease.isCompletedBy(review.entry()));
   }
 
   /** Returns records whose reads fail as soon as {@link #needsBlob} is false. */
@@ -147,6 +121,10 @@ final class CascadeStep {
 
   void recordEntry(Logged<ShuffleMessage> loggedEntry) {
     entry = Optional.of(loggedEntry);
+  }
+
+  void recordOutput(BlobReference reference, CiphertextList list) {
+    output = new Output(reference, list);
   }
 
   void recordFinding(Optional<VerificationException> foundDefect) {
@@ -170,34 +148,26 @@ final class CascadeStep {
 
   private void endWork(StepStatus nextStatus) {
     status = nextStatus;
-    releaseSums();
+    sums.releaseAll();
   }
 
-  /** Frees the statement and the sums. A running check still completes. */
-  void releaseSums() {
-    inputTerms = null;
-    replyTerms = null;
-    Output decoded = output;
-    if (decoded != null) {
-      output = new Output(decoded.reference(), decoded.list(), null);
-    }
+  private Optional<CiphertextList> findOutput(BlobReference reference) {
+    return Optional.ofNullable(output)
+        .filter(decoded -> decoded.reference().equals(reference))
+        .map(Output::list);
   }
 
-  private Optional<Output> findOutput(BlobReference reference) {
-    return Optional.ofNullable(output).filter(decoded -> decoded.reference().equals(reference));
+  private CiphertextList decodeList(
+      BlobReference reference, Function<BlobReference, RecordSource> opener) {
+    return findOutput(reference).orElseGet(() -> decodeListOnce(reference, opener));
   }
 
-  private synchronized Output decodeList(BlobReference reference) {
-    Output decoded =
-        findOutput(reference)
-            .orElseGet(
-                () ->
-                    new Output(
-                        reference,
-                        CiphertextList.decode(BlobRecords.open(blobs, reference)),
-                        null));
-    output = decoded;
-    return decoded;
+  private synchronized CiphertextList decodeListOnce(
+      BlobReference reference, Function<BlobReference, RecordSource> opener) {
+    CiphertextList list =
+        findOutput(reference).orElseGet(() -> CiphertextList.decode(opener.apply(reference)));
+    recordOutput(reference, list);
+    return list;
   }
 
   private record CancellableBlob(Blob blob, BooleanSupplier isCancelled) implements Blob {

@@ -20,6 +20,7 @@ import org.mixvote.election.state.cascade.LeaseRecord;
 import org.mixvote.election.state.cascade.Review;
 import org.mixvote.election.state.cascade.ReviewStatus;
 import org.mixvote.tlog.blob.BlobReader;
+import org.mixvote.tlog.blob.BlobReference;
 
 /**
  * Mirrors the cascade's schedule as one step for each lease. It alone interprets the schedule: it
@@ -71,6 +72,38 @@ final class StepTable {
     return findReview(step).filter(Review::isAccepted).isPresent();
   }
 
+  boolean isRejected(CascadeStep step) {
+    return findReview(step).filter(review -> review.status() == ReviewStatus.REJECTED).isPresent();
+  }
+
+  /** Returns the step whose output {@code step} shuffles, unless that is the cascade's input. */
+  synchronized Optional<CascadeStep> findPredecessor(CascadeStep step) {
+    return streamLoggedSteps()
+        .filter(earlier -> earlier.getLease().number() < step.getLease().number())
+        .filter(earlier -> !isVoided(earlier) && !isRejected(earlier))
+        .reduce((_, later) -> later)
+        .filter(
+            earlier -> earlier.getMessage().getOutputHash().equals(step.getLease().inputHash()));
+  }
+
+  synchronized List<CascadeStep> listDeferredSteps() {
+    return streamLoggedSteps().filter(step -> step.getStatus() == StepStatus.DEFERRED).toList();
+  }
+
+  /** Tells whether {@code blob} is of a step that this trustee will not read again. */
+  synchronized boolean isDispensable(BlobReference blob) {
+    List<CascadeStep> logged = streamLoggedSteps().toList();
+    return logged.stream().anyMatch(step -> step.namesBlob(blob))
+        && !getCascade().getCurrentListHash().equals(blob.id())
+        && logged.stream()
+            .filter(step -> step.namesBlob(blob) || step.getLease().inputHash().equals(blob.id()))
+            .allMatch(
+                step ->
+                    isVoided(step)
+                        || (step.getStatus() == StepStatus.CHECKED
+                            && findReview(step).filter(Review::isPending).isEmpty()));
+  }
+
   /** Tells whether {@code step} is undecided, and a shuffle of its output is logged. */
   boolean hasUndecidedSuccessor(CascadeStep step) {
     return findReview(step).filter(Review::isPending).isPresent()
@@ -85,9 +118,7 @@ final class StepTable {
             .map(this::getStep)
             .anyMatch(
                 earlier ->
-                    earlier.getLease().number() < step.getLease().number()
-                        && earlier.getStatus() == StepStatus.CHECKED
-                        && earlier.getFinding().isPresent());
+                    earlier.getLease().number() < step.getLease().number() && earlier.hasDefect());
   }
 
   /** Tells whether the live lease's output can be decoded within the limit on decoded steps. */
@@ -109,12 +140,14 @@ final class StepTable {
     if (steps.isEmpty()) {
       return;
     }
-    streamLoggedSteps().filter(this::isVoided).forEach(CascadeStep::releaseSums);
+    streamLoggedSteps().filter(this::isVoided).forEach(step -> step.getSums().releaseAll());
     Cascade cascade = getCascade();
-    Set<Hash> neededHashes = new HashSet<>(Set.of(cascade.getCurrentListHash()));
-    cascade.getShuffles().stream()
-        .filter(shuffle -> shuffle.status() == ReviewStatus.PENDING)
-        .forEach(shuffle -> neededHashes.add(shuffle.getMessage().getOutputHash()));
+    Set<Hash> neededHashes = new HashSet<>(Set.of(cascade.getNewestListHash()));
+    // A run is closed or extended with the output of its last step.
+    listDeferredSteps().stream()
+        .filter(step -> !isVoided(step))
+        .reduce((_, later) -> later)
+        .ifPresent(step -> neededHashes.add(step.getMessage().getOutputHash()));
     streamOutstandingSteps()
         .limit(MAXIMUM_DECODED_STEP_COUNT)
         .map(CascadeStep::getMessage)
@@ -152,13 +185,10 @@ final class StepTable {
   }
 
   private Optional<Review<ShuffleMessage>> findReview(CascadeStep step) {
-    Lease lease = step.getLease();
-    return getCascade()
-        .findShuffle(lease.holder())
-        .filter(review -> lease.isCompletedBy(review.entry()));
+    return step.findReview(getSnapshot());
   }
 
-  private boolean isVoided(CascadeStep step) {
+  boolean isVoided(CascadeStep step) {
     return getCascade().getLeaseHistory().get(step.getLease().number()).isVoided();
   }
 

@@ -46,21 +46,19 @@ final class ValidShuffleCache {
 
   private Path getFile(ElectionSnapshot snapshot, Logged<ShuffleMessage> shuffle) {
     TrusteeId author = shuffle.author();
-    Hash key =
+    ByteWriter writer =
         ByteWriter.withLabel("mixvote/v1/valid-shuffle-cache")
             .writeHash(AuthorContexts.computeContext(snapshot.manifest(), author))
-            .writeBytes(snapshot.getElectionKey().orElseThrow().toBytes())
-            .writeHash(snapshot.findCommitment(author).orElseThrow().entry().entryHash())
-            .writeHash(
-                snapshot
-                    .cascade()
-                    .orElseThrow()
-                    .findKeepList(author)
-                    .orElseThrow()
-                    .reference()
-                    .id())
-            .writeHash(shuffle.entryHash())
-            .toHash();
+            .writeBytes(snapshot.getElectionKey().orElseThrow().toBytes());
+    snapshot
+        .findCommitment(author)
+        .ifPresent(review -> writer.writeHash(review.entry().entryHash()));
+    snapshot
+        .cascade()
+        .orElseThrow()
+        .findKeepList(author)
+        .ifPresent(blob -> writer.writeHash(blob.reference().id()));
+    Hash key = writer.writeHash(shuffle.entryHash()).toHash();
     return directory.orElseThrow().resolve(key.toHex() + ".valid");
   }
 }

@@ -9,7 +9,7 @@ import org.mixvote.crypto.decryption.ProvenShare;
 import org.mixvote.crypto.dkg.Complaint;
 import org.mixvote.crypto.dkg.Deal;
 import org.mixvote.crypto.dkg.VerifiableShare;
-import org.mixvote.crypto.elgamal.CiphertextList;
+import org.mixvote.crypto.elgamal.ListHandle;
 import org.mixvote.crypto.records.IndexRange;
 import org.mixvote.crypto.records.RecordSource;
 import org.mixvote.crypto.shuffle.ProvenCommitment;
@@ -33,18 +33,19 @@ public interface TrusteeProver {
    */
   List<Complaint> createComplaints(Map<Integer, Deal> deals);
 
+  /** This method and the next two require the Terelius-Wikström proof. */
   ProvenCommitment proveCommitment();
 
   ShuffleFactors precomputeFactors(Point electionKey, int generation);
 
   RecordSource createKeepList(int ballotCount);
 
-  /** Re-encrypts and permutes. The caller may publish the result for one input per generation. */
-  ShuffleDraft shuffleList(ShuffleFactors factors, CiphertextList input);
+  /** Re-encrypts and permutes. It reads {@code input} only after all work that needs none of it. */
+  ShuffleDraft shuffleList(ShuffleSecrets secrets, ListHandle input);
 
   /** Returns empty if {@code ceremony} gives this trustee no valid key share. */
   Optional<ProvenShare> createDecryptionShare(
-      Ceremony ceremony, CiphertextList sealedList, IndexRange shard);
+      Ceremony ceremony, ListHandle sealedList, IndexRange shard);
 
   /** Returns empty if {@code ceremony} gives this trustee no valid key share. */
   Optional<AggregateShare> createAggregateShare(Ceremony ceremony, AggregateDecryption aggregate);

@@ -7,7 +7,7 @@ import org.mixvote.tlog.blob.BlobDescriptor;
 /** Where a trustee persists what it receives from the relay. Calls may block and be concurrent. */
 @FunctionalInterface
 public interface RelayStorage {
-  /** Persists nothing, as a mixer does. */
+  /** Persists nothing. */
   RelayStorage NONE = (_, _) -> (_, _) -> {};
 
   /** Persists the chunks of one blob. */

@@ -143,7 +143,7 @@ class CascadePipelineTest extends PipelineFixture {
     new TranscriptVerifier(
             MANIFEST,
             trustees,
-            new CascadePipeline(MANIFEST, trustees, Optional.of(cacheDirectory)))
+            new CascadePipeline(MANIFEST, ofReplica(0), trustees, Optional.of(cacheDirectory)))
         .verifyVerdicts(snapshot);
 
     BlobReader unavailableBoard =
@@ -151,7 +151,7 @@ class CascadePipelineTest extends PipelineFixture {
           throw new IOException("unavailable");
         };
     CascadePipeline restarted =
-        new CascadePipeline(MANIFEST, unavailableBoard, Optional.of(cacheDirectory));
+        new CascadePipeline(MANIFEST, ofReplica(0), unavailableBoard, Optional.of(cacheDirectory));
     assertThat(restarted.checkCommitment(snapshot, ofMixer(0))).isEmpty();
     assertThatThrownBy(() -> restarted.checkCommitment(snapshot, ofMixer(1)))
         .isInstanceOf(UncheckedIOException.class);
@@ -159,7 +159,8 @@ class CascadePipelineTest extends PipelineFixture {
 
   @Test
   void reusesOnlyValidAndFullyCheckedShufflesAfterRestart(@TempDir Path cacheDirectory) {
-    CascadePipeline original = new CascadePipeline(MANIFEST, trustees, Optional.of(cacheDirectory));
+    CascadePipeline original =
+        new CascadePipeline(MANIFEST, ofReplica(0), trustees, Optional.of(cacheDirectory));
     trustees.runHonestSteps(0, 2);
     original.verifyOrDeferShuffles(driver.getSnapshot(), ofMixer(1));
     trustees.acquireLease(ofMixer(2));
@@ -172,7 +173,7 @@ class CascadePipelineTest extends PipelineFixture {
     for (int restartCount = 0; restartCount < 2; restartCount++) {
       openedBlobs.clear();
       CascadePipeline restarted =
-          new CascadePipeline(MANIFEST, this::openBlob, Optional.of(cacheDirectory));
+          new CascadePipeline(MANIFEST, ofReplica(0), this::openBlob, Optional.of(cacheDirectory));
       assertThat(restarted.verifyOrDeferShuffles(snapshot, ofMixer(1)))
           .isEqualTo(StepStatus.CHECKED);
       assertThat(openedBlobs).isEmpty();

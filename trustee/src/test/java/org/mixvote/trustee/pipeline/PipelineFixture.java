@@ -7,6 +7,7 @@ import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.stream.IntStream;
 import org.mixvote.crypto.elgamal.CiphertextList;
 import org.mixvote.election.manifest.Manifest;
+import org.mixvote.election.participant.TrusteeId;
 import org.mixvote.election.testing.ElectionDriver;
 import org.mixvote.election.testing.TestElection;
 import org.mixvote.election.verification.ProvingTrustees;
@@ -26,7 +27,8 @@ class PipelineFixture {
   final ProvingTrustees trustees = new ProvingTrustees(ELECTION, driver);
   final List<BlobReference> openedBlobs = new CopyOnWriteArrayList<>();
   volatile BlobReader blobs = trustees;
-  final CascadePipeline pipeline = new CascadePipeline(MANIFEST, this::openBlob, Optional.empty());
+  final CascadePipeline pipeline =
+      new CascadePipeline(MANIFEST, TrusteeId.ofReplica(0), this::openBlob, Optional.empty());
 
   Blob openBlob(BlobReference reference) throws IOException {
     openedBlobs.add(reference);

@@ -80,6 +80,11 @@ public final class Cascade {
     return accepted.isEmpty() ? input.getHash() : accepted.getLast().getMessage().getOutputHash();
   }
 
+  /** Returns the hash of the last output that is neither rejected nor voided, or of the input. */
+  public Hash getNewestListHash() {
+    return chain.findLastOutputHash().orElseGet(input::getHash);
+  }
+
   /** Returns the only list that may be decrypted. Once present, it never changes. */
   public Optional<Hash> getSealedListHash() {
     return isSealed ? Optional.of(getCurrentListHash()) : Optional.empty();
@@ -334,9 +339,7 @@ public final class Cascade {
   private void grantLease(TrusteeId holder, BoardClock clock) {
     int turn = getEligibility().getTurn(holder);
     long durationMs = getRules().computeTurnMs(turn, hasWaiver(holder), input.getBallotCount());
-    queue =
-        queue.withGrant(
-            holder, chain.findLastOutputHash().orElseGet(input::getHash), durationMs, clock);
+    queue = queue.withGrant(holder, getNewestListHash(), durationMs, clock);
     overdueAuthors = List.of();
   }
 

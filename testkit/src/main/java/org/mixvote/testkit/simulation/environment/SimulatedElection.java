@@ -55,21 +55,17 @@ public final class SimulatedElection {
   private final List<Authenticator> authenticators = new ArrayList<>();
   private final List<Entry> ceremonyEntries;
 
-  /** Creates an election of manifest version 2, with a deadline and a short grace. */
   public SimulatedElection() {
-    this(/* hasDefaultRules= */ false);
+    this(SimulatedRules.VERSION_2);
   }
 
-  /**
-   * With {@code hasDefaultRules}, the manifest has the version, rules and timeouts of a new one.
-   */
-  public SimulatedElection(boolean hasDefaultRules) {
+  public SimulatedElection(SimulatedRules rules) {
     election =
         new TestElection(
             SimulationPlan.REPLICA_COUNT,
             MIXER_COUNT,
             VOTER_COUNT,
-            builder -> applySettings(builder, hasDefaultRules));
+            builder -> applySettings(builder, rules));
     verifier = new EntryVerifier(getManifest(), Memo.CAPACITY);
     placeholders = new PlaceholderMessages(election);
     for (KeyFile key : election.getKeys(Role.REPLICA)) {
@@ -79,7 +75,7 @@ public final class SimulatedElection {
     }
     ElectionDriver driver = new ElectionDriver(election);
     driver.completeCeremony();
-    if (hasDefaultRules) {
+    if (rules == SimulatedRules.DEFAULTS) {
       elapseSuspensionWindow(driver);
     }
     ceremonyEntries = driver.getLog().stream().map(Entry::of).toList();
@@ -145,14 +141,17 @@ public final class SimulatedElection {
         () -> Entry.of(election.signEntry(author, factory.apply(placeholders))));
   }
 
-  private static ManifestBuilder applySettings(ManifestBuilder builder, boolean hasDefaultRules) {
+  private static ManifestBuilder applySettings(ManifestBuilder builder, SimulatedRules rules) {
     builder.setMinimumBallotCount(2);
-    return hasDefaultRules
+    RuleSettings settings =
+        rules == SimulatedRules.VERSION_2
+            ? TestElection.RULE_SETTINGS
+            : TestElection.VERSION_4_RULE_SETTINGS;
+    return rules == SimulatedRules.DEFAULTS
         ? builder.setRuleSettings(RuleSettings.createDefault(TestElection.OPENING_TIME))
         : builder
             .setRevoteIntervalMs(500)
-            .setRuleSettings(
-                TestElection.RULE_SETTINGS.withCascade(TestElection.CASCADE_WITH_DEADLINE))
+            .setRuleSettings(settings.withCascade(TestElection.CASCADE_WITH_DEADLINE))
             .setTimeouts(Timeouts.DEFAULT.withGraceMs(2000));
   }
 

@@ -65,12 +65,15 @@ public final class SimulatedTrustees {
 
   public void performDuties(ElectionSnapshot snapshot) {
     for (TrusteeId trustee : trustees) {
-      snapshot
-          .findCommitment(trustee)
-          .ifPresentOrElse(
-              review -> postVerdicts(review, true),
-              () ->
-                  postMessage(trustee, "commitment", factory -> factory.createCommitment(trustee)));
+      if (snapshot.manifest().getShuffleScheme().hasCommitments()) {
+        snapshot
+            .findCommitment(trustee)
+            .ifPresentOrElse(
+                review -> postVerdicts(review, true),
+                () ->
+                    postMessage(
+                        trustee, "commitment", factory -> factory.createCommitment(trustee)));
+      }
       snapshot
           .findReadyAttempt(trustee)
           .ifPresent(

@@ -1,0 +1,87 @@
+package org.mixvote.trustee.duty;
+
+import java.util.Optional;
+import java.util.function.BooleanSupplier;
+import org.mixvote.common.Hash;
+import org.mixvote.crypto.elgamal.ListHandle;
+import org.mixvote.election.entry.ReadyMessage;
+import org.mixvote.election.entry.ShuffleMessage;
+import org.mixvote.election.state.ElectionSnapshot;
+import org.mixvote.election.state.cascade.Cascade;
+import org.mixvote.election.state.cascade.Lease;
+import org.mixvote.election.verification.BayerGrothVerifier;
+import org.mixvote.election.verification.BlobRecords;
+import org.mixvote.math.Parallelism;
+import org.mixvote.tlog.blob.BlobReader;
+import org.mixvote.tlog.blob.BlobReference;
+import org.mixvote.trustee.prover.ShuffleSecrets;
+
+/**
+ * The secrets derive from the input's hash, so only the generators can be prepared, and nothing is
+ * stored.
+ */
+final class BayerGrothPreparation implements ShufflePreparation {
+  private final DutyContext context;
+  private final BayerGrothVerifier verifier;
+  private final BlobReader blobs;
+  private volatile boolean hasGenerators;
+
+  BayerGrothPreparation(DutyContext context, BayerGrothVerifier verifier, BlobReader blobs) {
+    this.context = context;
+    this.verifier = verifier;
+    this.blobs = blobs;
+  }
+
+  @Override
+  public void handleSnapshot(ElectionSnapshot snapshot) {
+    if (!hasGenerators && !snapshot.schedule().hasClosed()) {
+      Parallelism.runAtLowPriority(
+          () -> verifier.getCommitmentKey().prepareProving(snapshot.manifest().getRollSize()));
+      hasGenerators = true;
+    }
+  }
+
+  @Override
+  public boolean isFinished(ElectionSnapshot snapshot) {
+    return snapshot.getElectionKey().isPresent()
+        && (hasGenerators || snapshot.schedule().hasClosed());
+  }
+
+  @Override
+  public ReadyMessage prepareReady(Cascade cascade, int attempt, BooleanSupplier mayPost) {
+    return new ReadyMessage(false, attempt, Optional.empty());
+  }
+
+  @Override
+  public void prepareFactors(int generation) {}
+
+  @Override
+  public void discardFactors() {}
+
+  /** The prover consumes the list as it arrives. Each chunk is checked against {@code output}. */
+  @Override
+  public Optional<ListHandle> openAnnouncedList(Lease lease, BlobReference output) {
+    return Optional.of(
+        new LazyList(
+            output.recordCount() / 2,
+            () -> ListHandle.decodeOnDemand(BlobRecords.open(blobs, output))));
+  }
+
+  @Override
+  public void bindLease(Lease lease) {}
+
+  @Override
+  public ShuffleSecrets createSecrets(Hash inputHash, int generation) {
+    return createSecrets(inputHash, Hash.generateNonce());
+  }
+
+  @Override
+  public ShuffleSecrets restoreSecrets(ShuffleMessage shuffle) {
+    return createSecrets(shuffle.inputHash(), shuffle.getSalt());
+  }
+
+  private ShuffleSecrets createSecrets(Hash inputHash, Hash salt) {
+    return new ShuffleSecrets.BayerGroth(
+        verifier.createParameters(context.getNewestSnapshot()), inputHash, salt);
+  }
+}

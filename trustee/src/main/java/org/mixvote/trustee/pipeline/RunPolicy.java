@@ -1,0 +1,43 @@
+package org.mixvote.trustee.pipeline;
+
+import java.util.List;
+import org.mixvote.election.entry.ShuffleMessage;
+import org.mixvote.election.participant.TrusteeId;
+import org.mixvote.election.state.ElectionSnapshot;
+import org.mixvote.election.state.cascade.Cascade;
+import org.mixvote.election.state.cascade.Review;
+
+/**
+ * Decides when a trustee closes its run of merged Bayer-Groth steps. Closing costs one more list
+ * multiplication, and no step of a run has a finding before it. A function of the state alone.
+ */
+public record RunPolicy(TrusteeId self) {
+  /** Bounds what a restart repeats. Closing adds an eighth to the list multiplications. */
+  static final int MAXIMUM_RUN_LENGTH = 8;
+
+  /** A third of the replicas close at each step, so two steps give any step f + 1 verdicts. */
+  static final int VERDICT_RUN_LENGTH = 3;
+
+  /** A verdict waits about two steps for the next proof, and not at all for a shorter list. */
+  private static final int BALLOTS_PER_TIMEOUT_SECOND = 500_000;
+
+  /**
+   * Tells whether the run of {@code runLength} unchecked steps that ends with {@code last} closes
+   * now.
+   */
+  boolean isRunDue(ElectionSnapshot snapshot, Review<ShuffleMessage> last, int runLength) {
+    Cascade cascade = snapshot.cascade().orElseThrow();
+    List<Review<ShuffleMessage>> shuffles = cascade.getShuffles();
+    int index = shuffles.indexOf(last);
+    boolean hasSuccessor = index < shuffles.size() - 1;
+    if (runLength >= MAXIMUM_RUN_LENGTH || (!hasSuccessor && cascade.getLease().isEmpty())) {
+      return true;
+    }
+    if (!last.awaitsVerdict(self)) {
+      return false;
+    }
+    long timeoutMs = cascade.getInput().getBallotCount() / BALLOTS_PER_TIMEOUT_SECOND * 1000L;
+    return (index + self.index()) % VERDICT_RUN_LENGTH == 0
+        || (!hasSuccessor && snapshot.clock().timeMs() - last.entry().timeMs() >= timeoutMs);
+  }
+}
