@@ -55,6 +55,7 @@ class SampleArchivesTest {
   @ParameterizedTest
   @MethodSource({
     "org.mixvote.client.audit.ValidSamples#listSamples",
+    "org.mixvote.client.audit.BayerGrothSamples#listValidSamples",
     "org.mixvote.client.audit.DirectorySamples#listValidSamples"
   })
   void verifiesValidElection(Sample sample) throws IOException {
@@ -71,6 +72,7 @@ class SampleArchivesTest {
   @ParameterizedTest
   @MethodSource({
     "org.mixvote.client.audit.DirectorySamples#listInvalidSamples",
+    "org.mixvote.client.audit.BayerGrothSamples#listInvalidSamples",
     "org.mixvote.client.audit.FalseProofSamples#listSamples",
     "org.mixvote.client.audit.InvalidLogSamples#listSamples"
   })

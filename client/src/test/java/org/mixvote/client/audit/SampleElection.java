@@ -122,14 +122,25 @@ final class SampleElection {
     trustees.decideShuffle(trustees.createShuffle(UnaryOperator.identity()), true);
   }
 
-  /** Runs an honest step for each trustee without a commitment, mixers first, until the seal. */
+  /**
+   * Runs an honest step for each trustee without a commitment or shuffle, mixers first, until the
+   * seal.
+   */
   void finishCascade() {
     for (TrusteeId trustee : election.getManifest().getTrustees()) {
       ElectionSnapshot snapshot = driver.getSnapshot();
-      if (snapshot.getSealedListHash().isEmpty() && snapshot.findCommitment(trustee).isEmpty()) {
+      if (snapshot.getSealedListHash().isEmpty()
+          && snapshot.findCommitment(trustee).isEmpty()
+          && !hasShuffle(trustee)) {
         runHonestStep(trustee);
       }
     }
+  }
+
+  private boolean hasShuffle(TrusteeId trustee) {
+    return driver.getSnapshot().cascade().stream()
+        .flatMap(cascade -> cascade.getShuffles().stream())
+        .anyMatch(review -> review.getAuthor().equals(trustee));
   }
 
   /** Posts the decryption share of each trustee that has posted none. */
