@@ -103,7 +103,9 @@ public record Preflight(boolean passed, List<Finding> findings) {
   private static List<Finding> checkResources(Manifest manifest, Role role, Path dataDirectory)
       throws IOException {
     int rollSize = manifest.getRollSize();
-    ResourceChecks checks = new ResourceChecks(role, rollSize, manifest.getTrustees().size());
+    ResourceChecks checks =
+        new ResourceChecks(
+            role, rollSize, manifest.getTrustees().size(), manifest.getShuffleScheme());
     List<Finding> findings = new ArrayList<>();
     try {
       findings.addAll(checks.checkMachine(Machine.measureResources(dataDirectory)));

@@ -6,13 +6,15 @@ import java.util.List;
 import java.util.Locale;
 import java.util.function.Function;
 import org.mixvote.crypto.records.RecordLayout;
+import org.mixvote.election.manifest.ShuffleScheme;
 import org.mixvote.election.participant.Role;
+import org.mixvote.math.Scalar;
 import org.mixvote.node.preflight.Finding.Verdict;
 import org.mixvote.transport.admission.ConnectionLimits;
 import org.mixvote.transport.admission.DescriptorBudget;
 
 /** Compares a machine with what an election needs at full turnout. */
-record ResourceChecks(Role role, int rollSize, int trusteeCount) {
+record ResourceChecks(Role role, int rollSize, int trusteeCount, ShuffleScheme scheme) {
   private static final long GIBIBYTE = 1L << 30;
   private static final long BASE_HEAP_BYTE_COUNT = 128L << 20;
 
@@ -26,6 +28,12 @@ record ResourceChecks(Role role, int rollSize, int trusteeCount) {
   private static final long CACHED_LOG_BYTES_PER_VOTER = 540;
 
   private static final long CACHED_POINT_BYTE_COUNT = 64;
+
+  /** The relayed steps that a mixer keeps on disk while it is on time, besides its open run. */
+  private static final int RELAYED_STEP_COUNT = 2;
+
+  private static final int MERGED_STEP_COUNT = 8;
+
   private static final double MAXIMUM_SYNC_MILLIS = 10;
   private static final int FULL_VECTOR_BIT_COUNT = 512;
 
@@ -60,15 +68,38 @@ record ResourceChecks(Role role, int rollSize, int trusteeCount) {
   }
 
   private long estimateDiskByteCount() {
-    long byteCount = GIBIBYTE + CACHED_POINT_BYTE_COUNT * rollSize * (trusteeCount + 1);
+    long stepByteCount =
+        computeByteCount(RecordLayout.CIPHERTEXT_LIST)
+            + (long) Scalar.BYTE_COUNT * scheme.getReplyRecordCount(rollSize);
+    long byteCount = GIBIBYTE;
+    if (scheme.hasCommitments()) {
+      byteCount += CACHED_POINT_BYTE_COUNT * rollSize * (trusteeCount + 1);
+    }
     if (role == Role.MIXER) {
-      return byteCount + CACHED_LOG_BYTES_PER_VOTER * rollSize;
+      return byteCount
+          + CACHED_LOG_BYTES_PER_VOTER * rollSize
+          + Math.min(
+                  trusteeCount,
+                  scheme.hasCommitments()
+                      ? RELAYED_STEP_COUNT
+                      : RELAYED_STEP_COUNT + MERGED_STEP_COUNT)
+              * stepByteCount;
     }
-    for (RecordLayout layout : RecordLayout.values()) {
-      long blobCount = layout == RecordLayout.PLAINTEXTS ? 1 : trusteeCount;
-      byteCount += blobCount * layout.getRecordSize() * layout.getRecordCount(rollSize);
+    long trusteeByteCount = stepByteCount + computeByteCount(RecordLayout.DECRYPTION_SHARE);
+    if (scheme.hasCommitments()) {
+      trusteeByteCount +=
+          computeByteCount(RecordLayout.PERMUTATION_COMMITMENT)
+              + computeByteCount(RecordLayout.COMMITMENT_PROOF)
+              + computeByteCount(RecordLayout.KEEP_LIST);
     }
-    return byteCount + LOG_BYTES_PER_VOTER * rollSize;
+    return byteCount
+        + trusteeCount * trusteeByteCount
+        + computeByteCount(RecordLayout.PLAINTEXTS)
+        + LOG_BYTES_PER_VOTER * rollSize;
+  }
+
+  private long computeByteCount(RecordLayout layout) {
+    return (long) layout.getRecordSize() * layout.getRecordCount(rollSize);
   }
 
   private Finding checkDiskSpace(Machine machine) {

@@ -14,6 +14,7 @@ import java.util.stream.Collectors;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.mixvote.election.manifest.ShuffleScheme;
 import org.mixvote.election.manifest.Timeouts;
 import org.mixvote.election.participant.Address;
 import org.mixvote.election.participant.AddressBook;
@@ -25,7 +26,8 @@ import org.mixvote.node.ListenerAddresses;
 import org.mixvote.node.preflight.Finding.Verdict;
 
 class PreflightChecksTest {
-  private static final ResourceChecks REPLICA = new ResourceChecks(Role.REPLICA, 4_000_000, 47);
+  private static final ResourceChecks REPLICA =
+      new ResourceChecks(Role.REPLICA, 4_000_000, 47, ShuffleScheme.TERELIUS_WIKSTROM);
 
   @ParameterizedTest
   @CsvSource({
@@ -74,10 +76,23 @@ class PreflightChecksTest {
     Machine machine = new Machine(25L << 30, 1, 12L << 30, 32L << 30, 131_072, 512);
     for (ResourceChecks checks :
         List.of(
-            new ResourceChecks(Role.MIXER, 4_000_000, 47),
-            new ResourceChecks(Role.REPLICA, 100_000, 47))) {
+            new ResourceChecks(Role.MIXER, 4_000_000, 47, ShuffleScheme.TERELIUS_WIKSTROM),
+            new ResourceChecks(Role.REPLICA, 100_000, 47, ShuffleScheme.TERELIUS_WIKSTROM))) {
       assertThat(checks.checkMachine(machine)).map(Finding::verdict).containsOnly(Verdict.PASS);
     }
+  }
+
+  @ParameterizedTest
+  @CsvSource({"REPLICA, 40, PASS", "REPLICA, 24, FAIL", "MIXER, 10, PASS", "MIXER, 5, FAIL"})
+  void proofWithoutCommitmentsNeedsLessDisk(Role role, long diskGib, Verdict expected) {
+    Machine machine = new Machine(diskGib << 30, 1, 12L << 30, 32L << 30, 131_072, 512);
+
+    assertThat(
+            new ResourceChecks(role, 4_000_000, 47, new ShuffleScheme.BayerGroth(1))
+                .checkMachine(machine)
+                .getFirst()
+                .verdict())
+        .isEqualTo(expected);
   }
 
   @ParameterizedTest

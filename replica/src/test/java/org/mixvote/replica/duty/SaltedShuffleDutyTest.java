@@ -1,0 +1,165 @@
+package org.mixvote.replica.duty;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.Arrays;
+import java.util.Optional;
+import java.util.concurrent.atomic.AtomicInteger;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.mixvote.crypto.records.RecordSource;
+import org.mixvote.election.entry.ReadyMessage;
+import org.mixvote.election.entry.ShuffleMessage;
+import org.mixvote.election.entry.TrusteeMessage;
+import org.mixvote.election.participant.TrusteeId;
+import org.mixvote.election.state.cascade.CascadeStatus;
+import org.mixvote.election.testing.ElectionDriver;
+import org.mixvote.election.testing.TestElection;
+import org.mixvote.election.verification.Misconduct;
+import org.mixvote.election.verification.TranscriptReport;
+import org.mixvote.tlog.blob.MemoryBlob;
+import org.mixvote.tlog.blob.StoredBlob;
+import org.mixvote.trustee.Trustee;
+import org.mixvote.trustee.prover.ShuffleDraft;
+
+/** The duties under the Bayer-Groth proof, whose secrets derive from the input and a fresh salt. */
+class SaltedShuffleDutyTest extends TrusteeFixture {
+  private static final TrusteeId MIXER = MIXERS.getFirst();
+
+  private final Interceptor interceptor = getInterceptor(MIXER);
+
+  @BeforeEach
+  void selectVersion4() {
+    election =
+        new TestElection(
+            4,
+            4,
+            13,
+            builder ->
+                builder
+                    .setTimeouts(MANIFEST.getTimeouts())
+                    .setRuleSettings(TestElection.VERSION_4_RULE_SETTINGS));
+    board = new InMemoryBoard(election);
+  }
+
+  @Test
+  void secondInstanceRepeatsTheOutputUnderOtherMasks() throws Exception {
+    interceptor.isWithheld = ShuffleMessage.class::isInstance;
+    startTrusteesExcept();
+    runVoting();
+    ShuffleMessage first = awaitShuffleMessage(interceptor);
+    Interceptor twin = new Interceptor();
+    twin.isWithheld = _ -> true;
+    try (Trustee _ = startInstance(MIXER, rootDirectory.resolve("empty"), twin)) {
+      ShuffleMessage second = awaitShuffleMessage(twin);
+
+      assertThat(second.output()).isEqualTo(first.output());
+      assertThat(second.getSalt()).isNotEqualTo(first.getSalt());
+      assertThat(second.reply()).isNotEqualTo(first.reply());
+    }
+    interceptor.isWithheld = _ -> false;
+
+    assertThat(awaitCorrectResult().acceptedShuffles()).containsExactlyInAnyOrderElementsOf(MIXERS);
+    assertThat(board.getSnapshot().commitments()).isEmpty();
+  }
+
+  @Test
+  void shuffleOfAnAnnouncedListIsNeverSentIfThatListIsNotLogged() throws Exception {
+    Interceptor holder = getInterceptor(MIXERS.get(1));
+    MIXERS.forEach(mixer -> getInterceptor(mixer).isWithheld = ReadyMessage.class::isInstance);
+    holder.isWithheld = ShuffleMessage.class::isInstance;
+    startTrusteesExcept();
+    runVoting();
+    interceptor.announcedOutput = Optional.of(awaitShuffleMessage(holder).output().reference());
+    interceptor.isWithheld = ShuffleMessage.class::isInstance;
+    waitUntil(() -> interceptor.proofCount.get() == 1);
+    awaitNextViews();
+    assertThat(interceptor.uploads).isEmpty();
+
+    board.updateLog(ElectionDriver::expireLease);
+    ShuffleMessage sent = awaitShuffleMessage(interceptor);
+
+    assertThat(sent.inputHash()).isEqualTo(getCascade().getInput().getHash());
+    assertThat(interceptor.uploads)
+        .containsOnly(sent.output().reference(), sent.reply().reference());
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"false list", "malformed list", "false proof", "malformed proof"})
+  void cheaterIsExcludedAndItsNeighboursShuffle(String fault) throws Exception {
+    TrusteeId cheater = MIXERS.get(1);
+    byte value = (byte) (fault.startsWith("false") ? 0 : 0xff);
+    getInterceptor(cheater).messageFault =
+        message ->
+            message instanceof ShuffleMessage shuffle
+                ? new ShuffleMessage(
+                    shuffle.attempt(),
+                    shuffle.inputHash(),
+                    fault.endsWith("list") ? fillBlob(shuffle.output(), value) : shuffle.output(),
+                    fault.endsWith("proof") ? fillBlob(shuffle.reply(), value) : shuffle.reply(),
+                    shuffle.proof())
+                : message;
+    startTrusteesExcept();
+    runVoting();
+    TranscriptReport report = awaitCorrectResult();
+
+    assertThat(report.acceptedShuffles())
+        .contains(MIXER, MIXERS.get(2), MIXERS.get(3))
+        .doesNotContain(cheater);
+    assertThat(report.misconduct()).extracting(Misconduct::trustee).containsOnly(cheater);
+  }
+
+  @Test
+  void authorRecomputesALostOutputAndProofFromTheLoggedSalt() throws Exception {
+    interceptor.messageFault = this::loseBlobs;
+    startTrusteesExcept();
+    runVoting();
+    awaitCorrectResult();
+
+    assertThat(getCascade().getStatus(MIXER)).isEqualTo(CascadeStatus.ACCEPTED);
+    assertThat(interceptor.proofCount).hasValueGreaterThan(1);
+  }
+
+  @Test
+  void recomputationThatDiffersFromTheLogReleasesNothing() throws Exception {
+    AtomicInteger uploadCount = new AtomicInteger();
+    interceptor.messageFault =
+        message -> {
+          if (message instanceof ShuffleMessage) {
+            uploadCount.set(interceptor.uploads.size());
+            interceptor.proofFault = SaltedShuffleDutyTest::flipFirstBit;
+          }
+          return loseBlobs(message);
+        };
+    startTrusteesExcept();
+    runVoting();
+
+    assertThat(awaitAlarm(MIXER)).isEqualTo("trustee.recomputation");
+    assertThat(interceptor.uploads).hasSize(uploadCount.get());
+  }
+
+  private TrusteeMessage loseBlobs(TrusteeMessage message) {
+    message.getBlobs().forEach(blob -> board.deleteBlob(blob.reference()));
+    return message;
+  }
+
+  private StoredBlob fillBlob(StoredBlob original, byte value) {
+    byte[] records = new byte[(int) original.reference().getByteCount()];
+    Arrays.fill(records, value);
+    return board.storeBlob(MemoryBlob.of(original.reference().recordSize(), records));
+  }
+
+  private ShuffleMessage awaitShuffleMessage(Interceptor recorder) throws InterruptedException {
+    waitUntil(() -> !recorder.getMessages(ShuffleMessage.class).isEmpty());
+    return recorder.getMessages(ShuffleMessage.class).getFirst();
+  }
+
+  private static ShuffleDraft.Proof flipFirstBit(ShuffleDraft.Proof proof) {
+    byte[] records = proof.reply().readRecords(0, proof.reply().getRecordCount());
+    records[0] ^= 1;
+    return new ShuffleDraft.Proof(
+        RecordSource.wrap(proof.reply().getRecordSize(), records), proof.inline());
+  }
+}
