@@ -17,6 +17,8 @@ public abstract sealed class PackedArray<A extends PackedArray<A>> permits Scala
   /** The fewest elements for which cheap work is worth another thread. */
   static final int MINIMUM_RANGE_SIZE = 4096;
 
+  private static final int GATHER_BATCH_SIZE = 256;
+
   final long[] words;
 
   /** The index, in {@link #words}' elements, of this view's element 0. */
@@ -70,11 +72,8 @@ public abstract sealed class PackedArray<A extends PackedArray<A>> permits Scala
         indexes.length,
         MINIMUM_RANGE_SIZE,
         (from, to) -> {
-          int firstOffset = getOffset(0);
-          int target = result.getOffset(from);
-          for (int index = from; index < to; index++, target += wordsPerElement) {
-            int offset = firstOffset + Objects.checkIndex(indexes[index], size) * wordsPerElement;
-            System.arraycopy(words, offset, result.words, target, wordsPerElement);
+          for (int start = from; start < to; start += GATHER_BATCH_SIZE) {
+            gatherBatch(indexes, start, Math.min(to, start + GATHER_BATCH_SIZE), result);
           }
         });
     return result;
@@ -94,6 +93,30 @@ public abstract sealed class PackedArray<A extends PackedArray<A>> permits Scala
       }
     }
     return gather(inverse);
+  }
+
+  /**
+   * Copies each element's outer words first: that loop is short enough for cache misses to overlap.
+   */
+  private void gatherBatch(int[] indexes, int from, int to, A result) {
+    long[] target = result.words;
+    int firstOffset = getOffset(0);
+    int firstTarget = result.getOffset(0);
+    int lastWord = wordsPerElement - 1;
+    for (int index = from; index < to; index++) {
+      int offset = firstOffset + Objects.checkIndex(indexes[index], size) * wordsPerElement;
+      int targetOffset = firstTarget + index * wordsPerElement;
+      target[targetOffset] = words[offset];
+      target[targetOffset + lastWord] = words[offset + lastWord];
+    }
+    for (int index = from; index < to; index++) {
+      System.arraycopy(
+          words,
+          firstOffset + indexes[index] * wordsPerElement,
+          target,
+          firstTarget + index * wordsPerElement,
+          wordsPerElement);
+    }
   }
 
   abstract A createView(long[] words, int firstIndex, int size);
