@@ -33,6 +33,10 @@ public final class BlobRecords {
     return new BlobView(reference, accessBlob(reference, () -> reader.openBlob(reference)));
   }
 
+  public static RecordSource open(Blob blob) {
+    return new BlobView(blob.getReference(), blob);
+  }
+
   private record BlobView(BlobReference reference, Blob blob) implements RecordSource {
     @Override
     public int getRecordSize() {

@@ -11,6 +11,7 @@ import org.mixvote.election.entry.TrusteeEntry;
 import org.mixvote.election.entry.TrusteeMessage;
 import org.mixvote.election.manifest.Manifest;
 import org.mixvote.election.participant.KeyFile;
+import org.mixvote.election.participant.TrusteeId;
 import org.mixvote.election.state.cascade.Lease;
 import org.mixvote.replica.data.ReplicaBlobs;
 import org.mixvote.tlog.blob.Blob;
@@ -107,6 +108,11 @@ public final class LocalBoard implements TrusteeBoard {
   @Override
   public void announceSeed(Hash seed) {
     data.announceSeed(seed);
+  }
+
+  @Override
+  public void previewOutput(TrusteeId successor, Hash outputHash) {
+    // Only mixers have a predictable successor.
   }
 
   @Override

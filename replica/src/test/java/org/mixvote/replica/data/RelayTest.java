@@ -44,6 +44,7 @@ import org.mixvote.transport.http.HttpStatusException;
 import org.mixvote.transport.http.Response;
 import org.mixvote.transport.http.RouteHandler;
 import org.mixvote.transport.http.Router;
+import org.mixvote.trustee.relay.Announcements;
 import org.mixvote.trustee.relay.BlobRelay;
 import org.mixvote.trustee.relay.RelayStorage;
 
@@ -234,6 +235,24 @@ class RelayTest {
         .hasMessageContaining("without logging it");
     assertThatThrownBy(openedBlob::readAllBytes).hasMessageContaining("without logging it");
     assertRefused(announcement, "blob_incomplete");
+  }
+
+  @Test
+  void onlyTheFirstPreviewOfASenderCountsUntilTheLeaseEnds() throws IOException {
+    startRelays(Map.of());
+    Announcements announcements = mixers.get(2).getAnnouncements(driver.getLease());
+    Hash outputHash = OUTPUT.getReference().id();
+
+    mixers.get(1).previewOutput(TrusteeId.ofMixer(2), outputHash);
+    assertThat(announcements.awaitPreview(TrusteeId.ofMixer(1))).contains(outputHash);
+    mixers.get(1).previewOutput(TrusteeId.ofMixer(2), Hash.compute());
+    mixers.get(3).previewOutput(TrusteeId.ofMixer(2), Hash.compute());
+    assertThat(announcements.awaitPreview(TrusteeId.ofMixer(3))).contains(Hash.compute());
+    driver.expireLease();
+    publishState();
+
+    assertThat(announcements.awaitPreview(TrusteeId.ofMixer(1))).contains(outputHash);
+    assertThat(announcements.awaitPreview(TrusteeId.ofMixer(4))).isEmpty();
   }
 
   @Test

@@ -24,6 +24,7 @@ import org.mixvote.crypto.records.RecordSource;
 import org.mixvote.crypto.shuffle.ProvenCommitment;
 import org.mixvote.crypto.shuffle.ShuffleFactors;
 import org.mixvote.election.entry.TrusteeMessage;
+import org.mixvote.election.participant.TrusteeId;
 import org.mixvote.election.state.cascade.Lease;
 import org.mixvote.election.state.ceremony.Ceremony;
 import org.mixvote.math.Point;
@@ -46,6 +47,7 @@ final class Interceptor {
   final List<TrusteeMessage> messages = new CopyOnWriteArrayList<>();
   final List<BlobReference> uploads = new CopyOnWriteArrayList<>();
   final List<Integer> shuffleGenerations = new CopyOnWriteArrayList<>();
+  final List<Hash> previews = new CopyOnWriteArrayList<>();
   final AtomicInteger proofCount = new AtomicInteger();
   final AtomicInteger decryptionCount = new AtomicInteger();
 
@@ -130,6 +132,11 @@ final class Interceptor {
     @Override
     public void announceSeed(Hash seed) {
       board.announceSeed(seed);
+    }
+
+    @Override
+    public void previewOutput(TrusteeId successor, Hash outputHash) {
+      previews.add(outputHash);
     }
 
     @Override

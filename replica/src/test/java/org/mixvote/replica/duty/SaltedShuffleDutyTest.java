@@ -3,16 +3,19 @@ package org.mixvote.replica.duty;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.Arrays;
+import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.mixvote.common.Hash;
 import org.mixvote.crypto.records.RecordSource;
 import org.mixvote.election.entry.ReadyMessage;
 import org.mixvote.election.entry.ShuffleMessage;
 import org.mixvote.election.entry.TrusteeMessage;
+import org.mixvote.election.manifest.RuleSettings;
 import org.mixvote.election.participant.TrusteeId;
 import org.mixvote.election.state.cascade.CascadeStatus;
 import org.mixvote.election.testing.ElectionDriver;
@@ -32,16 +35,7 @@ class SaltedShuffleDutyTest extends TrusteeFixture {
 
   @BeforeEach
   void selectVersion4() {
-    election =
-        new TestElection(
-            4,
-            4,
-            13,
-            builder ->
-                builder
-                    .setTimeouts(MANIFEST.getTimeouts())
-                    .setRuleSettings(TestElection.VERSION_4_RULE_SETTINGS));
-    board = new InMemoryBoard(election);
+    selectRules(TestElection.VERSION_4_RULE_SETTINGS);
   }
 
   @Test
@@ -84,6 +78,34 @@ class SaltedShuffleDutyTest extends TrusteeFixture {
     assertThat(sent.inputHash()).isEqualTo(getCascade().getInput().getHash());
     assertThat(interceptor.uploads)
         .containsOnly(sent.output().reference(), sent.reply().reference());
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void nextHolderPreviewsItsOutputOnlyIfItsSecretsDependOnTheInput(boolean hasCommitments)
+      throws Exception {
+    selectRules(
+        hasCommitments
+            ? TestElection.VERSION_4_COMMITMENT_RULE_SETTINGS
+            : TestElection.VERSION_4_RULE_SETTINGS);
+    Interceptor holder = getInterceptor(MIXERS.get(1));
+    MIXERS.forEach(mixer -> getInterceptor(mixer).isWithheld = ReadyMessage.class::isInstance);
+    holder.isWithheld = ShuffleMessage.class::isInstance;
+    startTrusteesExcept();
+    runVoting();
+    interceptor.announcedOutput = Optional.of(awaitShuffleMessage(holder).output().reference());
+    getInterceptor(MIXERS.get(2)).isWithheld = _ -> false;
+    waitUntil(() -> getCascade().predictNextHolder().isPresent());
+    interceptor.isWithheld = _ -> false;
+    waitUntil(() -> interceptor.proofCount.get() == 1);
+    awaitNextViews();
+    List<Hash> previews = List.copyOf(interceptor.previews);
+
+    holder.isWithheld = _ -> false;
+    Hash outputHash = awaitShuffleMessage(interceptor).getOutputHash();
+
+    assertThat(previews).isEqualTo(hasCommitments ? List.of() : List.of(outputHash));
+    assertThat(interceptor.proofCount).hasValue(1);
   }
 
   @ParameterizedTest
@@ -138,6 +160,16 @@ class SaltedShuffleDutyTest extends TrusteeFixture {
 
     assertThat(awaitAlarm(MIXER)).isEqualTo("trustee.recomputation");
     assertThat(interceptor.uploads).hasSize(uploadCount.get());
+  }
+
+  private void selectRules(RuleSettings settings) {
+    election =
+        new TestElection(
+            4,
+            4,
+            13,
+            builder -> builder.setTimeouts(MANIFEST.getTimeouts()).setRuleSettings(settings));
+    board = new InMemoryBoard(election);
   }
 
   private TrusteeMessage loseBlobs(TrusteeMessage message) {

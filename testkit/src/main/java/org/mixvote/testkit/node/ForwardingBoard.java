@@ -5,6 +5,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import org.mixvote.common.Hash;
 import org.mixvote.election.entry.TrusteeMessage;
+import org.mixvote.election.participant.TrusteeId;
 import org.mixvote.election.state.cascade.Lease;
 import org.mixvote.tlog.blob.Blob;
 import org.mixvote.tlog.blob.BlobReference;
@@ -68,6 +69,11 @@ abstract class ForwardingBoard implements TrusteeBoard {
   @Override
   public void announceSeed(Hash seed) {
     delegate.announceSeed(seed);
+  }
+
+  @Override
+  public void previewOutput(TrusteeId successor, Hash outputHash) {
+    delegate.previewOutput(successor, outputHash);
   }
 
   @Override

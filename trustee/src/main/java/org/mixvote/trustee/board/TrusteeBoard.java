@@ -4,6 +4,7 @@ import java.io.IOException;
 import java.util.concurrent.CompletableFuture;
 import org.mixvote.common.Hash;
 import org.mixvote.election.entry.TrusteeMessage;
+import org.mixvote.election.participant.TrusteeId;
 import org.mixvote.election.state.cascade.Lease;
 import org.mixvote.tlog.blob.Blob;
 import org.mixvote.tlog.blob.BlobReader;
@@ -45,6 +46,12 @@ public interface TrusteeBoard extends BlobReader {
 
   /** Tells the other trustees the seed of the shuffle whose output this trustee is uploading. */
   void announceSeed(Hash seed);
+
+  /**
+   * Tells {@code successor} the hash of the output that this mixer will upload under its next
+   * lease.
+   */
+  void previewOutput(TrusteeId successor, Hash outputHash);
 
   /** Returns the root of the first {@code size} entries of the log of a view's checkpoint. */
   Hash readRoot(long size, CertifiedCheckpoint checkpoint) throws IOException;

@@ -9,6 +9,7 @@ import org.mixvote.election.entry.ShuffleMessage;
 import org.mixvote.election.state.ElectionSnapshot;
 import org.mixvote.election.state.cascade.Cascade;
 import org.mixvote.election.state.cascade.Lease;
+import org.mixvote.election.state.time.Schedule;
 import org.mixvote.election.verification.BayerGrothVerifier;
 import org.mixvote.election.verification.BlobRecords;
 import org.mixvote.math.Parallelism;
@@ -17,14 +18,14 @@ import org.mixvote.tlog.blob.BlobReference;
 import org.mixvote.trustee.prover.ShuffleSecrets;
 
 /**
- * The secrets derive from the input's hash, so only the generators can be prepared, and nothing is
- * stored.
+ * The secrets derive from the input's hash, so only the generators and the code can be prepared,
+ * and nothing is stored.
  */
 final class BayerGrothPreparation implements ShufflePreparation {
   private final DutyContext context;
   private final BayerGrothVerifier verifier;
   private final BlobReader blobs;
-  private volatile boolean hasGenerators;
+  private volatile boolean isPrepared;
 
   BayerGrothPreparation(DutyContext context, BayerGrothVerifier verifier, BlobReader blobs) {
     this.context = context;
@@ -34,17 +35,21 @@ final class BayerGrothPreparation implements ShufflePreparation {
 
   @Override
   public void handleSnapshot(ElectionSnapshot snapshot) {
-    if (!hasGenerators && !snapshot.schedule().hasClosed()) {
+    if (!isPrepared && snapshot.getElectionKey().isPresent() && !snapshot.schedule().hasClosed()) {
+      int rollSize = snapshot.manifest().getRollSize();
+      StepTimer timer = context.startStep("warm_up", context.self());
+      Parallelism.runAtLowPriority(() -> verifier.getCommitmentKey().prepareProving(rollSize));
+      timer.endPhase("generators");
       Parallelism.runAtLowPriority(
-          () -> verifier.getCommitmentKey().prepareProving(snapshot.manifest().getRollSize()));
-      hasGenerators = true;
+          () -> CountWarmUp.runSteps(verifier.getCommitmentKey(), rollSize, this::isWarmUpOver));
+      timer.endStep("compile");
+      isPrepared = true;
     }
   }
 
   @Override
   public boolean isFinished(ElectionSnapshot snapshot) {
-    return snapshot.getElectionKey().isPresent()
-        && (hasGenerators || snapshot.schedule().hasClosed());
+    return snapshot.getElectionKey().isPresent() && (isPrepared || snapshot.schedule().hasClosed());
   }
 
   @Override
@@ -68,6 +73,11 @@ final class BayerGrothPreparation implements ShufflePreparation {
   }
 
   @Override
+  public boolean allowsPreviews() {
+    return true;
+  }
+
+  @Override
   public void bindLease(Lease lease) {}
 
   @Override
@@ -78,6 +88,12 @@ final class BayerGrothPreparation implements ShufflePreparation {
   @Override
   public ShuffleSecrets restoreSecrets(ShuffleMessage shuffle) {
     return createSecrets(shuffle.inputHash(), shuffle.getSalt());
+  }
+
+  /** A replica that starts while polls are open needs its cores for the voters. */
+  private boolean isWarmUpOver() {
+    Schedule schedule = context.getNewestSnapshot().schedule();
+    return schedule.hasClosed() || (schedule.hasOpened() && !context.self().isMixer());
   }
 
   private ShuffleSecrets createSecrets(Hash inputHash, Hash salt) {

@@ -78,9 +78,7 @@ public final class BlobRecoveryDuty implements Duty {
     Blob output = requireLoggedBlob(draft.output(), shuffle.output());
     Blob reply =
         requireLoggedBlob(draft.prover().apply(shuffle.getOutputHash()).reply(), shuffle.reply());
-    return Stream.of(output, reply)
-        .map(blob -> BlobRecords.open(_ -> blob, blob.getReference()))
-        .toList();
+    return List.of(BlobRecords.open(output), BlobRecords.open(reply));
   }
 
   private static Blob requireLoggedBlob(RecordSource records, StoredBlob logged) {

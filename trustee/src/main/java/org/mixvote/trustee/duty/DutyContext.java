@@ -14,7 +14,6 @@ import org.mixvote.election.participant.TrusteeId;
 import org.mixvote.election.state.ElectionSnapshot;
 import org.mixvote.election.state.Phase;
 import org.mixvote.election.state.cascade.Cascade;
-import org.mixvote.election.state.cascade.CascadeStatus;
 import org.mixvote.election.state.cascade.Lease;
 import org.mixvote.math.Parallelism;
 import org.mixvote.tlog.blob.StoredBlob;
@@ -71,17 +70,18 @@ public record DutyContext(
     return cascade.predictNextHolder().equals(Optional.of(self));
   }
 
-  /**
-   * Tells whether this is a mixer that holds the lease or is next. The cascade waits for its
-   * shuffle, but not for its verification, unlike a replica's.
-   */
-  boolean isShufflingMixer() {
-    return self.isMixer()
-        && getNewestSnapshot()
-            .cascade()
-            .filter(
-                cascade -> isNextHolder(cascade) || cascade.getStatus(self) == CascadeStatus.LEASED)
-            .isPresent();
+  /** The next mixer leaves the current step unverified, and computes its own shuffle instead. */
+  boolean isNextMixer() {
+    return self.isMixer() && isNextHolder(getNewestSnapshot().cascade().orElseThrow());
+  }
+
+  boolean isSecondHolder(Cascade cascade) {
+    return cascade.predictSecondHolder().equals(Optional.of(self));
+  }
+
+  /** The cascade waits for a mixer's shuffle but not for its verification, unlike a replica's. */
+  <T> T callAtVerificationPriority(Supplier<T> work) {
+    return self.isMixer() ? Parallelism.callAtLowPriority(work) : work.get();
   }
 
   AnnouncedShuffle openAnnouncedShuffle(Lease lease) {

@@ -12,8 +12,10 @@ import org.mixvote.tlog.blob.BlobReference;
 import org.mixvote.trustee.board.TrusteeBoard;
 
 /**
- * While this trustee is the next holder, starts to shuffle the announced or pending output in
- * memory. Nothing of it leaves before {@link ShuffleDuty} has the lease of that list.
+ * Starts this trustee's shuffle ahead of its lease: as the next holder, on the announced or pending
+ * output; and one step earlier, on the hash of its predecessor's output. Only the hash of the
+ * result leaves before {@link ShuffleDuty} has the lease of that list, and only if the proof allows
+ * it.
  */
 public final class EarlyShuffleDuty implements Duty {
   private final DutyContext context;
@@ -21,6 +23,7 @@ public final class EarlyShuffleDuty implements Duty {
   private final ShuffleCache shuffleCache;
   private final TrusteeBoard board;
   private @Nullable Lease awaitedLease;
+  private @Nullable Lease previewedLease;
   private @Nullable Hash speculatedInputHash;
 
   public EarlyShuffleDuty(
@@ -46,6 +49,22 @@ public final class EarlyShuffleDuty implements Duty {
     if (lease.isPresent() && !lease.get().equals(awaitedLease)) {
       shuffleAnnouncedList(lease.get());
     }
+    if (preparation.allowsPreviews()
+        && snapshot.cascade().filter(context::isSecondHolder).isPresent()) {
+      preparePreviewedList(snapshot.cascade().orElseThrow());
+    }
+  }
+
+  /** A false preview wastes one preparation in a lease. */
+  private void preparePreviewedList(Cascade cascade) throws IOException {
+    Optional<Lease> lease = cascade.getLease().filter(live -> !live.equals(previewedLease));
+    if (lease.isPresent()) {
+      previewedLease = lease.get();
+      board
+          .getAnnouncements(lease.get())
+          .awaitPreview(cascade.predictNextHolder().orElseThrow())
+          .ifPresent(shuffleCache::startEarlyShuffle);
+    }
   }
 
   private void shuffleAnnouncedList(Lease lease) throws IOException {
@@ -58,6 +77,21 @@ public final class EarlyShuffleDuty implements Duty {
 
   private void startShuffle(Hash inputHash, ListHandle input) {
     speculatedInputHash = inputHash;
-    shuffleCache.startEarlyShuffle(inputHash, input);
+    Optional<ShuffleJob> job = shuffleCache.startEarlyShuffle(inputHash);
+    job.ifPresent(started -> started.supplyInput(input));
+    if (job.isPresent() && preparation.allowsPreviews()) {
+      var _ = job.get().getOutput().thenAccept(this::previewOutput);
+    }
+  }
+
+  private void previewOutput(ShuffleJob.Output output) {
+    context
+        .getNewestSnapshot()
+        .cascade()
+        .filter(context::isNextHolder)
+        .flatMap(Cascade::predictSecondHolder)
+        .ifPresent(
+            successor ->
+                context.publisher().previewOutput(successor, output.list().getReference().id()));
   }
 }

@@ -7,6 +7,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.BooleanSupplier;
 import org.mixvote.common.Hash;
 import org.mixvote.election.entry.TrusteeMessage;
+import org.mixvote.election.participant.TrusteeId;
 import org.mixvote.tlog.blob.Blob;
 import org.mixvote.tlog.blob.BlobReference;
 import org.mixvote.tlog.blob.StoredBlob;
@@ -83,6 +84,13 @@ public final class Publisher {
   void announceSeed(Hash seed) throws InterruptedException {
     requireRunning();
     board.announceSeed(seed);
+  }
+
+  /** Sends nothing once the trustee has stopped. */
+  void previewOutput(TrusteeId successor, Hash outputHash) {
+    if (!isStopped.getAsBoolean()) {
+      board.previewOutput(successor, outputHash);
+    }
   }
 
   CompletableFuture<?> sendBlob(int replicaIndex, Blob blob) throws InterruptedException {

@@ -40,9 +40,10 @@ public final class ReceptionDuty implements Duty {
   private void receiveOutput(Lease lease) throws IOException {
     Optional<BlobReference> output = board.getAnnouncements(lease).awaitOutput();
     // A mixer that is next reads the list in its prover, and verifies later.
-    if (output.isPresent() && !context.isShufflingMixer()) {
+    if (output.isPresent() && !context.isNextMixer()) {
       StepTimer timer = context.startStep("receive_output", lease.holder());
-      context.openAnnouncedShuffle(lease).decodeOutput(output.get());
+      context.callAtVerificationPriority(
+          () -> context.openAnnouncedShuffle(lease).decodeOutput(output.get()));
       timer.endStep("decode");
     }
   }

@@ -1,5 +1,6 @@
 package org.mixvote.trustee.duty;
 
+import java.util.Optional;
 import java.util.concurrent.CancellationException;
 import org.jspecify.annotations.Nullable;
 import org.mixvote.common.Hash;
@@ -23,15 +24,20 @@ public final class ShuffleCache implements AutoCloseable {
 
   /** Returns the job for this trustee's {@code lease}, after replacing any other or failed one. */
   synchronized ShuffleJob startLeasedShuffle(Lease lease) {
-    return startJob(lease.inputHash(), lease.generation(), openLoggedList(lease.inputHash()));
+    ShuffleJob leased = startJob(lease.inputHash(), lease.generation());
+    leased.supplyInput(openLoggedList(lease.inputHash()));
+    return leased;
   }
 
-  /** Shuffles a list that is not leased yet, unless this trustee is no longer the next holder. */
-  synchronized void startEarlyShuffle(Hash inputHash, ListHandle input) {
+  /**
+   * Starts on a list that is not leased yet, unless this trustee is no longer one of the next two
+   * holders.
+   */
+  synchronized Optional<ShuffleJob> startEarlyShuffle(Hash inputHash) {
     Cascade cascade = context.getNewestSnapshot().cascade().orElseThrow();
-    if (context.isNextHolder(cascade)) {
-      startJob(inputHash, cascade.getGeneration(context.self(), inputHash), input);
-    }
+    return isUpcomingHolder(cascade)
+        ? Optional.of(startJob(inputHash, cascade.getGeneration(context.self(), inputHash)))
+        : Optional.empty();
   }
 
   ListHandle openLoggedList(Hash listHash) {
@@ -40,11 +46,13 @@ public final class ShuffleCache implements AutoCloseable {
         () -> context.pipeline().getList(context.getNewestSnapshot(), listHash));
   }
 
-  /** Stops a job that this trustee started as the next holder, once another one is next. */
+  /**
+   * Stops a job that this trustee started early, once other trustees have passed it in the queue.
+   */
   synchronized void discardSupersededShuffle() {
     Cascade cascade = context.getNewestSnapshot().cascade().orElseThrow();
     if (job != null
-        && !context.isNextHolder(cascade)
+        && !isUpcomingHolder(cascade)
         && !job.getInputHash().equals(cascade.getNewestListHash())) {
       discardShuffle();
     }
@@ -64,13 +72,17 @@ public final class ShuffleCache implements AutoCloseable {
     discardShuffle();
   }
 
-  private ShuffleJob startJob(Hash inputHash, int generation, ListHandle input) {
+  private boolean isUpcomingHolder(Cascade cascade) {
+    return context.isNextHolder(cascade) || context.isSecondHolder(cascade);
+  }
+
+  private ShuffleJob startJob(Hash inputHash, int generation) {
     if (isClosed) {
       throw new CancellationException("the trustee has stopped");
     }
     if (job == null || !job.isUsableFor(inputHash, generation)) {
       discardShuffle();
-      job = ShuffleJob.start(context, preparation, inputHash, generation, input);
+      job = ShuffleJob.start(context, preparation, inputHash, generation);
     }
     return job;
   }

@@ -22,35 +22,33 @@ final class ShuffleJob {
 
   private final Hash inputHash;
   private final int generation;
+  private final CompletableFuture<ListHandle> input = new CompletableFuture<>();
   private final CompletableFuture<Output> output = new CompletableFuture<>();
   private final CompletableFuture<ShuffleDraft.Proof> proof = new CompletableFuture<>();
   private final Thread thread;
 
   private ShuffleJob(
-      DutyContext context,
-      ShufflePreparation preparation,
-      Hash inputHash,
-      int generation,
-      ListHandle input) {
+      DutyContext context, ShufflePreparation preparation, Hash inputHash, int generation) {
     this.inputHash = inputHash;
     this.generation = generation;
     this.thread =
         Thread.ofPlatform()
             .name("trustee-shuffle-job")
             .daemon()
-            .unstarted(() -> runJob(context, preparation, input));
+            .unstarted(() -> runJob(context, preparation));
   }
 
-  /** Starts to shuffle {@code input}, which must be the blob {@code inputHash}. */
+  /** Starts the work that needs only the hash of the input. */
   static ShuffleJob start(
-      DutyContext context,
-      ShufflePreparation preparation,
-      Hash inputHash,
-      int generation,
-      ListHandle input) {
-    ShuffleJob job = new ShuffleJob(context, preparation, inputHash, generation, input);
+      DutyContext context, ShufflePreparation preparation, Hash inputHash, int generation) {
+    ShuffleJob job = new ShuffleJob(context, preparation, inputHash, generation);
     job.thread.start();
     return job;
+  }
+
+  /** Supplies the blob {@code inputHash}, unless this job has it already. */
+  void supplyInput(ListHandle list) {
+    input.complete(list);
   }
 
   Hash getInputHash() {
@@ -64,8 +62,8 @@ final class ShuffleJob {
         && !proof.isCompletedExceptionally();
   }
 
-  Future<Output> getOutput() {
-    return output;
+  CompletableFuture<Output> getOutput() {
+    return output.copy();
   }
 
   Future<ShuffleDraft.Proof> getProof() {
@@ -78,17 +76,13 @@ final class ShuffleJob {
     thread.interrupt();
   }
 
-  private void runJob(DutyContext context, ShufflePreparation preparation, ListHandle input) {
+  private void runJob(DutyContext context, ShufflePreparation preparation) {
     try {
       StepTimer timer = context.startStep("compute_output", context.self());
       ShuffleSecrets secrets = preparation.createSecrets(inputHash, generation);
-      ListHandle timedInput =
-          new LazyList(
-              input.size(),
-              () -> {
-                timer.endPhase("prepare_factors");
-                return input;
-              });
+      int ballotCount =
+          context.getNewestSnapshot().cascade().orElseThrow().getInput().getBallotCount();
+      ListHandle timedInput = new LazyList(ballotCount, () -> awaitInput(timer));
       ShuffleDraft draft =
           Parallelism.callInterruptibly(() -> context.prover().shuffleList(secrets, timedInput));
       timer.endPhase("reencrypt");
@@ -104,9 +98,17 @@ final class ShuffleJob {
     }
   }
 
+  private ListHandle awaitInput(StepTimer timer) {
+    timer.endPhase("prepare_factors");
+    ListHandle list = input.join();
+    timer.endPhase("await_input");
+    return list;
+  }
+
   /** The proof fails first, so that whoever sees the output fail also finds the job unusable. */
   private void failJob(Throwable failure) {
     proof.completeExceptionally(failure);
     output.completeExceptionally(failure);
+    input.completeExceptionally(failure);
   }
 }

@@ -44,6 +44,12 @@ public sealed interface ShufflePreparation extends Duty
   /** Returns the list that the holder of {@code lease} has announced, for the next shuffle. */
   Optional<ListHandle> openAnnouncedList(Lease lease, BlobReference output);
 
+  /**
+   * Tells whether an output's hash may leave before its lease. That needs secrets that depend on
+   * the input: otherwise the hashes for two similar inputs reveal where their difference went.
+   */
+  boolean allowsPreviews();
+
   /** Makes durable what must precede the release of any byte under {@code lease}. */
   void bindLease(Lease lease) throws IOException;
 

@@ -108,6 +108,11 @@ final class TereliusWikstromPreparation implements ShufflePreparation {
   }
 
   @Override
+  public boolean allowsPreviews() {
+    return false;
+  }
+
+  @Override
   public void bindLease(Lease lease) throws IOException {
     context.guard().persistCheckpoint();
     context.directory().bindGeneration(lease.generation(), lease.inputHash());

@@ -5,7 +5,6 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Function;
-import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.mixvote.common.Hash;
@@ -78,7 +77,7 @@ public final class VerificationDuty implements Duty {
     boolean awaitsOwnLease =
         snapshot
             .cascade()
-            .filter(cascade -> cascade.getLease().isEmpty() && isNextMixer())
+            .filter(cascade -> cascade.getLease().isEmpty() && context.isNextMixer())
             .isPresent();
     return verifyNext(
         "verify_shuffle",
@@ -100,22 +99,18 @@ public final class VerificationDuty implements Duty {
   }
 
   private void verifyDueShuffles(ElectionSnapshot snapshot) {
-    Runnable verification = () -> context.pipeline().verifyDueShuffles(snapshot);
-    if (context.isShufflingMixer()) {
-      Parallelism.runAtLowPriority(verification);
-    } else {
-      verification.run();
-    }
+    context.callAtVerificationPriority(
+        () -> {
+          context.pipeline().verifyDueShuffles(snapshot);
+          return snapshot;
+        });
   }
 
   private Optional<VerificationException> checkOrDeferShuffle(
       ElectionSnapshot snapshot, TrusteeId author) {
-    Supplier<StepStatus> verification =
-        () -> context.pipeline().verifyOrDeferShuffles(snapshot, author);
     StepStatus status =
-        context.isShufflingMixer()
-            ? Parallelism.callAtLowPriority(verification)
-            : verification.get();
+        context.callAtVerificationPriority(
+            () -> context.pipeline().verifyOrDeferShuffles(snapshot, author));
     return status == StepStatus.CHECKED
         ? context.pipeline().checkShuffle(snapshot, author)
         : Optional.empty();
@@ -187,7 +182,7 @@ public final class VerificationDuty implements Duty {
     Optional<BlobReference> reply = announcements.awaitReply();
     if (output.isPresent()
         && reply.isPresent()
-        && !isNextMixer()
+        && !context.isNextMixer()
         && shuffle.decodeOutput(output.get()).isPresent()) {
       runStep("sum_reply", lease, () -> shuffle.sumReply(output.get(), reply.get()));
     }
@@ -197,11 +192,5 @@ public final class VerificationDuty implements Duty {
     StepTimer timer = context.startStep(step, lease.holder());
     work.run();
     timer.endStep("multiply");
-  }
-
-  /** The next mixer defers the sums over the current reply, and proves its own shuffle instead. */
-  private boolean isNextMixer() {
-    Cascade cascade = context.getNewestSnapshot().cascade().orElseThrow();
-    return context.self().isMixer() && context.isNextHolder(cascade);
   }
 }

@@ -15,6 +15,7 @@ import org.mixvote.election.entry.TrusteeEntry;
 import org.mixvote.election.entry.TrusteeMessage;
 import org.mixvote.election.manifest.Manifest;
 import org.mixvote.election.participant.KeyFile;
+import org.mixvote.election.participant.TrusteeId;
 import org.mixvote.election.state.cascade.Lease;
 import org.mixvote.tlog.blob.Blob;
 import org.mixvote.tlog.blob.BlobDescriptor;
@@ -112,6 +113,11 @@ final class RemoteBoard implements TrusteeBoard, AutoCloseable {
   @Override
   public void announceSeed(Hash seed) {
     relay.announceSeed(seed);
+  }
+
+  @Override
+  public void previewOutput(TrusteeId successor, Hash outputHash) {
+    relay.previewOutput(successor, outputHash);
   }
 
   @Override

@@ -1,22 +1,28 @@
 package org.mixvote.trustee.relay;
 
 import java.io.IOException;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import org.mixvote.common.Hash;
 import org.mixvote.crypto.records.RecordLayout;
+import org.mixvote.election.participant.TrusteeId;
 import org.mixvote.tlog.blob.BlobReference;
 import org.mixvote.transport.Futures;
 
 /**
- * What the holder of one lease claims about its shuffle before it logs it: the first value of each
+ * What trustees claim during one lease about shuffles that are not logged: the first value of each
  * kind. Each {@code await} method blocks until then, or returns nothing once the lease has ended.
  */
 public final class Announcements {
   private final CompletableFuture<Optional<BlobReference>> output = new CompletableFuture<>();
   private final CompletableFuture<Optional<BlobReference>> reply = new CompletableFuture<>();
   private final CompletableFuture<Optional<Hash>> seed = new CompletableFuture<>();
+
+  private final Map<TrusteeId, CompletableFuture<Optional<Hash>>> previews = new HashMap<>();
+  private boolean hasEnded;
 
   Announcements() {}
 
@@ -41,6 +47,15 @@ public final class Announcements {
     return Futures.await(seed.copy());
   }
 
+  /** Returns the hash that {@code sender} claims for the output of its next lease. */
+  public Optional<Hash> awaitPreview(TrusteeId sender) throws IOException {
+    return Futures.await(getPreview(sender).copy());
+  }
+
+  void recordPreview(TrusteeId sender, Hash outputHash) {
+    getPreview(sender).complete(Optional.of(outputHash));
+  }
+
   void recordBlob(BlobReference blob) {
     boolean isOutput = blob.recordSize() == RecordLayout.CIPHERTEXT_LIST.getRecordSize();
     (isOutput ? output : reply).complete(Optional.of(blob));
@@ -50,9 +65,20 @@ public final class Announcements {
     seed.complete(Optional.of(claimedSeed));
   }
 
-  void endLease() {
+  synchronized void endLease() {
+    hasEnded = true;
+    previews.values().forEach(preview -> preview.complete(Optional.empty()));
     output.complete(Optional.empty());
     reply.complete(Optional.empty());
     seed.complete(Optional.empty());
+  }
+
+  private synchronized CompletableFuture<Optional<Hash>> getPreview(TrusteeId sender) {
+    return previews.computeIfAbsent(
+        sender,
+        _ ->
+            hasEnded
+                ? CompletableFuture.completedFuture(Optional.empty())
+                : new CompletableFuture<>());
   }
 }

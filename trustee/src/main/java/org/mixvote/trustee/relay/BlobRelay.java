@@ -105,6 +105,11 @@ public final class BlobRelay implements AutoCloseable {
     registry.findLiveTransfer(context.self()).ifPresent(transfer -> transfer.sendSeed(seed));
   }
 
+  /** A successor that misses the hash only starts to prepare later, so nothing is repeated. */
+  public void previewOutput(TrusteeId successor, Hash outputHash) {
+    context.peers().previewOutput(successor, outputHash);
+  }
+
   @Override
   public void close() {
     registry.close();

@@ -20,6 +20,7 @@ import org.mixvote.transport.http.Response;
 final class RelayPeers implements AutoCloseable {
   static final String BLOBS_PATH = "/v1/relay/blobs";
   static final String SEED_PATH = "/v1/relay/seed";
+  static final String PREVIEW_PATH = "/v1/relay/preview";
   static final int MAXIMUM_CONNECTION_COUNT = 16;
   static final Duration REQUEST_TIMEOUT = Duration.ofSeconds(30);
 
@@ -43,6 +44,10 @@ final class RelayPeers implements AutoCloseable {
 
   void announceSeed(TrusteeId peer, Hash seed) {
     var _ = getEndpoint(peer).post(SEED_PATH, seed.toBytes(), 0, REQUEST_TIMEOUT);
+  }
+
+  void previewOutput(TrusteeId peer, Hash outputHash) {
+    var _ = getEndpoint(peer).post(PREVIEW_PATH, outputHash.toBytes(), 0, REQUEST_TIMEOUT);
   }
 
   /** Requests a chunk, which the caller must check. Cancelling the future aborts the request. */

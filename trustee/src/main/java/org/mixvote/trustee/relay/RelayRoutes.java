@@ -42,6 +42,7 @@ final class RelayRoutes {
     router.addPost(
         RelayPeers.BLOBS_PATH, BlobDescriptor.MAXIMUM_BYTE_COUNT, limit, this::acceptAnnouncement);
     router.addPost(RelayPeers.SEED_PATH, Hash.BYTE_COUNT, limit, this::acceptSeed);
+    router.addPost(RelayPeers.PREVIEW_PATH, Hash.BYTE_COUNT, limit, this::acceptPreview);
     router.addGet(
         RelayPeers.BLOBS_PATH + "/:id/:chunk", limit, chunkDecorator.apply(this::serveChunk));
   }
@@ -65,6 +66,15 @@ final class RelayRoutes {
     return awaitLease(sender)
         .thenAccept(transfer -> transfer.getAnnouncements().recordSeed(seed))
         .thenApply(_ -> Response.ofNoContent());
+  }
+
+  private CompletableFuture<Response> acceptPreview(Request request) {
+    TrusteeId sender = TrusteeRequests.identifySender(context.manifest(), request);
+    Hash outputHash = ByteReader.decodeFully(request.getBody(), ByteReader::readHash);
+    registry
+        .findLiveTransfer()
+        .ifPresent(transfer -> transfer.getAnnouncements().recordPreview(sender, outputHash));
+    return CompletableFuture.completedFuture(Response.ofNoContent());
   }
 
   private CompletableFuture<Response> serveChunk(Request request) {

@@ -59,6 +59,10 @@ final class TransferRegistry implements AutoCloseable {
     }
   }
 
+  Optional<LeaseTransfer> findLiveTransfer() {
+    return liveTransfer;
+  }
+
   Optional<LeaseTransfer> findLiveTransfer(TrusteeId holder) {
     return liveTransfer.filter(transfer -> transfer.getLease().holder().equals(holder));
   }

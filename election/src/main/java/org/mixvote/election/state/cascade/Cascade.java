@@ -175,6 +175,13 @@ public final class Cascade {
     return isSealed ? Optional.empty() : getEligibility().findNextHolder();
   }
 
+  /** Returns the mixer that would follow {@link #predictNextHolder}, with the same uncertainty. */
+  public Optional<TrusteeId> predictSecondHolder() {
+    return isSealed
+        ? Optional.empty()
+        : getEligibility().listReadyMembers(Role.MIXER).stream().skip(1).findFirst();
+  }
+
   /** Returns when the current lease, review or idle period began, or the time of the seal. */
   public long getStepStartTimeMs() {
     return stepStartTimeMs;

@@ -7,6 +7,7 @@ import static org.mixvote.election.state.rejection.RejectionCode.LIMIT_REACHED;
 import static org.mixvote.election.state.rejection.RejectionCode.PREMATURE;
 import static org.mixvote.election.state.rejection.RejectionCode.UNAUTHORIZED;
 
+import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
 import java.util.SortedMap;
@@ -155,14 +156,15 @@ record Eligibility(
     return streamMembers(Role.MIXER).filter(mixer -> getStatus(mixer) != CascadeStatus.ACCEPTED);
   }
 
+  /** Returns the ready members in the order of their leases: first turns precede all others. */
+  List<TrusteeId> listReadyMembers(Role role) {
+    return queue.order().stream()
+        .filter(trustee -> trustee.role() == role && getStatus(trustee) == CascadeStatus.READY)
+        .sorted(Comparator.comparing(trustee -> getTurn(trustee) > 1))
+        .toList();
+  }
+
   private Optional<TrusteeId> findFirstReady(Role role) {
-    List<TrusteeId> readyMembers =
-        queue.order().stream()
-            .filter(trustee -> trustee.role() == role && getStatus(trustee) == CascadeStatus.READY)
-            .toList();
-    return readyMembers.stream()
-        .filter(trustee -> getTurn(trustee) == 1)
-        .findFirst()
-        .or(() -> readyMembers.stream().findFirst());
+    return listReadyMembers(role).stream().findFirst();
   }
 }
