@@ -40,4 +40,20 @@
       <scope>test</scope>
     </dependency>
   </dependencies>
+
+  <build>
+    <resources>
+      <resource>
+        <directory>src/main/resources</directory>
+      </resource>
+      <!-- The page's texts, which a translation file must cover. -->
+      <resource>
+        <directory>../web/src/page/text</directory>
+        <includes>
+          <include>english.ts</include>
+        </includes>
+        <targetPath>org/mixvote/administration/translation</targetPath>
+      </resource>
+    </resources>
+  </build>
 </project>

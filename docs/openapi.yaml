@@ -473,6 +473,7 @@ components:
         rehearsal: {type: boolean}
         title: {type: object, additionalProperties: {type: string}}
         questions: {type: array, items: {type: object}}
+        presentation: {type: object, description: The helpline and translations; optional from version 4}
         opening_time: {type: string}
         closing_time: {type: string}
         revoting_allowed: {type: boolean}

@@ -9,7 +9,8 @@ source "$project_root/scripts/launch.sh"
 # Succeeds if no build input is newer than the stamp file $1. A directory's time shows deletions.
 is_build_current() {
   [ -e "$1" ] && [ -z "$(find "$project_root"/pom.xml "$project_root"/*/pom.xml "$project_root"/*/src \
-    \( -path '*/src/test' -o -path '*/web/src' \) -prune -o -newer "$1" -print -quit)" ]
+    \( -path '*/src/test' -o -path '*/web/src' \) -prune -o -newer "$1" -print -quit)" ] &&
+    [ ! "$project_root/web/src/page/text/english.ts" -nt "$1" ]
 }
 
 # Fills $1/target/lib with the jars of the Maven module $1, unless they are current.

@@ -103,6 +103,25 @@ for (const [description, original, replacement, expectedError] of [
 
 const VERSION_4_TEXT = JSON.stringify(upgradeManifest(JSON.parse(vectors.manifest), BAYER_GROTH));
 
+test("the presentation has one encoding and needs version 4", () => {
+  const presentation =
+    '"presentation":{"helpline":{"it":"0800"},"translations":{"it":{"letter.code":"A","page.back":"B"}}},';
+  const addPresentation = (text: string) => text.replace('"opening_time"', `${presentation}$&`);
+  const addExplanation = (text: string) => text.replace('"choices"', '"explanation":{"it":"C"},$&');
+  const text = addExplanation(addPresentation(VERSION_4_TEXT));
+
+  assert.equal(verifyText(text).manifest.presentation?.translations.it?.["page.back"], "B");
+  for (const [invalidText, expectedError] of [
+    [addPresentation(VERSION_2_TEXT), /manifest\.version/],
+    [addExplanation(VERSION_2_TEXT), /manifest\.version/],
+    [text.replace("letter.code", "page.code"), /must ascend/],
+    [text.replace("letter.code", "code"), /translations\.it\.code/],
+    [text.replace('"B"', '" "'), /blank/],
+    [text.replace(presentation, '"presentation":{"translations":{}},'), /is empty/],
+  ] as const)
+    assert.throws(() => verifyText(invalidText), expectedError);
+});
+
 test("a manifest of version 4 names its shuffle proof", () => {
   assert.deepEqual(verifyText(VERSION_4_TEXT).rules.shuffle, BAYER_GROTH);
   const text = VERSION_4_TEXT.replace('bayer-groth","round_limit":1', 'terelius-wikstrom"');

@@ -3,7 +3,14 @@ import { hex } from "../protocol/encoding";
 import type { Election } from "../protocol/manifest";
 import { CodeValue } from "./components/layout";
 import { buildFragment } from "./location";
-import { getLanguage, getLanguageName, getText, listLanguages, localizeText } from "./text";
+import {
+  getLanguage,
+  getLanguageName,
+  getText,
+  listLanguages,
+  localizeHelpline,
+  localizeText,
+} from "./text";
 
 const NAVIGATION_PAGES = ["vote", "check", "watch"] as const;
 
@@ -16,6 +23,7 @@ interface FrameProperties {
 
 /** The header, navigation and footer of every screen. */
 export function Frame({ election, page, onLanguageChange, children }: FrameProperties) {
+  const helpline = election?.manifest.presentation?.helpline;
   return (
     <>
       <header>
@@ -63,6 +71,11 @@ export function Frame({ election, page, onLanguageChange, children }: FramePrope
       </main>
       <footer>
         <div class="container">
+          {helpline && (
+            <p class="helpline">
+              <strong>{getText("helpline")}</strong> <span {...localizeHelpline(helpline)} />
+            </p>
+          )}
           <p>{getText("footer")}</p>
           {election && (
             <>

@@ -52,8 +52,17 @@ export function parseInput<T>(parse: () => T, problem: Problem): T {
   }
 }
 
+/** Keypads type the digits of their script. Unicode encodes each script's in a run from 0 to 9. */
+function convertDigit(digit: string): string {
+  let offset = 0;
+  while (/\p{Nd}/u.test(String.fromCodePoint(digit.codePointAt(0)! - offset - 1))) offset++;
+  return String(offset % 10);
+}
+
 export function parseVoterNumber(text: string): number {
-  const digits = normalizeSymbols(text.replace(/[.,'’](?=\d{3})/g, ""));
+  const digits = normalizeSymbols(
+    text.replace(/\p{Nd}/gu, convertDigit).replace(/[.,'’](?=\d{3})/g, ""),
+  );
   if (!/^\d{1,9}$/.test(digits)) throw new Problem("voterNumber.error", "voter");
   return Number(digits);
 }

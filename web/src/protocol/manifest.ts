@@ -7,6 +7,7 @@ export type LocalizedText = Record<string, string>;
 export interface Question {
   id: string;
   text: LocalizedText;
+  explanation?: LocalizedText;
   choices: { id: string; text: LocalizedText }[];
 }
 
@@ -21,6 +22,8 @@ export interface Manifest extends RuleSource {
   rehearsal: boolean;
   title: LocalizedText;
   questions: Question[];
+  /** `translations` has the page's and the letters' texts, by language tag and key. */
+  presentation?: { helpline?: LocalizedText; translations: Record<string, Record<string, string>> };
   closing_time: string;
   revoting_allowed: boolean;
   minimum_ballot_count: number;

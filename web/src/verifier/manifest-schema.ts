@@ -55,16 +55,41 @@ const ID = v.pipe(
     "the id starts or ends with white space",
   ),
 );
-const TEXT = v.pipe(
-  v.record(
-    v.pipe(v.string(), v.regex(LANGUAGE_TAG)),
-    defineString(/^([^\p{Cc}\p{Cs}]|\n)*$/u, 4000),
-  ),
-  v.minEntries(1),
-  v.maxEntries(32),
+const PLAIN_TEXT = defineString(/^([^\p{Cc}\p{Cs}]|\n)*$/u, 4000);
+
+function defineSortedMap<T extends v.GenericSchema>(
+  keyPattern: RegExp,
+  value: T,
+  minimumSize: number,
+  maximumSize: number,
+) {
+  return v.pipe(
+    v.record(v.pipe(v.string(), v.regex(keyPattern)), value),
+    v.check(
+      (map) => Object.keys(map).length >= minimumSize && Object.keys(map).length <= maximumSize,
+      `the object must have ${minimumSize} to ${maximumSize} keys`,
+    ),
+    v.check(
+      (map) => Object.keys(map).every((key, index, keys) => key > (keys[index - 1] ?? "")),
+      "language tags and text keys must ascend",
+    ),
+  );
+}
+
+const TEXT = defineSortedMap(LANGUAGE_TAG, PLAIN_TEXT, 1, 32);
+const PRESENTATION = v.pipe(
+  v.object({
+    helpline: v.exactOptional(TEXT),
+    translations: defineSortedMap(
+      LANGUAGE_TAG,
+      defineSortedMap(/^(letter|page)\.[A-Za-z0-9._]{1,100}$/, PLAIN_TEXT, 1, 2000),
+      0,
+      32,
+    ),
+  }),
   v.check(
-    (text) => Object.keys(text).every((tag, index, tags) => tag > (tags[index - 1] ?? "")),
-    "language tags must ascend",
+    ({ helpline, translations }) => helpline !== undefined || Object.keys(translations).length > 0,
+    "the presentation is empty",
   ),
 );
 const OFFSET_TIME = v.pipe(
@@ -105,10 +130,12 @@ const MANIFEST = v.object({
     v.object({
       id: ID,
       text: TEXT,
+      explanation: v.exactOptional(TEXT),
       choices: defineIdentifiedList(v.object({ id: ID, text: TEXT }), 255),
     }),
     30,
   ),
+  presentation: v.exactOptional(PRESENTATION),
   opening_time: OFFSET_TIME,
   closing_time: OFFSET_TIME,
   revoting_allowed: v.boolean(),
@@ -175,6 +202,12 @@ export function parseManifest(bytes: Uint8Array): Manifest {
     equalBytes(utf8ToBytes(JSON.stringify(result.output)), bytes),
     "manifest.encoding",
     "the manifest is not in its canonical encoding",
+  );
+  const { format_version, presentation, questions } = result.output;
+  requireCheck(
+    format_version >= 4 || !(presentation || questions.some(({ explanation }) => explanation)),
+    "manifest.version",
+    `version ${format_version} has no key presentation or explanation`,
   );
   return result.output;
 }

@@ -1,3 +1,4 @@
+// BuiltInTexts.java reads this object for translation files, so it holds only string literals.
 export const ENGLISH = {
   service: "Online voting",
   language: "Language",
@@ -9,6 +10,7 @@ export const ENGLISH = {
   footer: "Your answers are encrypted on this device. Your codes never leave it.",
   "footer.office":
     "Voting codes are issued by {names}. To reach the election office, contact the sender of your voting letters.",
+  helpline: "Help:",
   continue: "Continue",
   back: "Back",
   retry: "Try again",

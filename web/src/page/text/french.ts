@@ -11,6 +11,7 @@ export const FRENCH: typeof ENGLISH = {
   footer: "Vos réponses sont chiffrées sur cet appareil. Vos codes ne le quittent jamais.",
   "footer.office":
     "Les codes de vote sont émis par {names}. Pour joindre le bureau électoral, contactez l’expéditeur de vos lettres de vote.",
+  helpline: "Aide :",
   continue: "Continuer",
   back: "Retour",
   retry: "Réessayer",

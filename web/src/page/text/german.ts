@@ -11,6 +11,7 @@ export const GERMAN: typeof ENGLISH = {
   footer: "Ihre Antworten werden auf diesem Gerät verschlüsselt. Ihre Codes verlassen es nie.",
   "footer.office":
     "Die Codes werden ausgegeben von {names}. Das Wahlamt erreichen Sie über den Absender Ihrer Abstimmungsbriefe.",
+  helpline: "Hilfe:",
   continue: "Weiter",
   back: "Zurück",
   retry: "Erneut versuchen",

@@ -4,14 +4,19 @@ import { ENGLISH } from "./english";
 import { FRENCH } from "./french";
 import { GERMAN } from "./german";
 
-const MESSAGES = { en: ENGLISH, de: GERMAN, fr: FRENCH };
-type PageLanguage = keyof typeof MESSAGES;
+const MESSAGES: Record<string, typeof ENGLISH> = { en: ENGLISH, de: GERMAN, fr: FRENCH };
+const RIGHT_TO_LEFT_SCRIPT = /Adlm|Arab|Hebr|Mand|Nkoo|Rohg|Samr|Syrc|Thaa/;
+/** Right-to-left text would reverse the groups of a telephone number. */
+const GROUPED_NUMBER = /[+(]*\d[\d\s()./:-]*\d/g;
 export type MessageKey = keyof typeof ENGLISH;
 
 let languages = Object.keys(MESSAGES);
 /** The language of the questions, which the page's own texts may lack. */
 let language = "en";
-let pageLanguage: PageLanguage = "en";
+let pageLanguage = "en";
+/** The manifest's texts in `pageLanguage`. They precede the built-in ones. */
+let translatedTexts: Record<string, string> | undefined;
+let isRightToLeft = false;
 /** `pageLanguage` with the browser's region, for numbers and times. */
 let locale = "en";
 
@@ -57,7 +62,8 @@ export function getLanguageName(tag: string): string {
 /** Selects the first of `preferredTags` that the page or the questions of `manifest` have. */
 export function selectLanguage(preferredTags: readonly string[], manifest?: Manifest): void {
   const manifestTags = manifest?.questions.flatMap(({ text }) => Object.keys(text)) ?? [];
-  const preferred = preferredTags.map(getBaseLanguage);
+  const translations = manifest?.presentation?.translations ?? {};
+  manifestTags.push(...Object.keys(translations));
   const listVariants = (base: string) => {
     const tags = [...new Set(manifestTags.filter((tag) => getBaseLanguage(tag) === base))];
     return tags.length > 1 ? tags : [base];
@@ -65,17 +71,34 @@ export function selectLanguage(preferredTags: readonly string[], manifest?: Mani
   const bases = new Set([...Object.keys(MESSAGES), ...manifestTags.map(getBaseLanguage)]);
   languages = [...bases].flatMap(listVariants);
   language = [...preferredTags, "en"].map((tag) => findClosestTag(languages, tag)).find(Boolean)!;
-  pageLanguage = preferred.find((tag): tag is PageLanguage => Object.hasOwn(MESSAGES, tag)) ?? "en";
-  locale =
-    navigator.languages.find((tag) => getBaseLanguage(tag) === pageLanguage && parseTag(tag)) ??
-    pageLanguage;
+  // A translation replaces the built-in texts of its language.
+  const findPageTag = (tag: string) =>
+    findClosestTag(Object.keys(translations), tag) ?? findClosestTag(Object.keys(MESSAGES), tag);
+  pageLanguage = [...preferredTags, "en"].map(findPageTag).find(Boolean)!;
+  translatedTexts = translations[pageLanguage];
+  isRightToLeft = RIGHT_TO_LEFT_SCRIPT.test(parseTag(pageLanguage)?.script ?? "");
+  const regionalTag = [...navigator.languages, pageLanguage].find(
+    (tag) => getBaseLanguage(tag) === getBaseLanguage(pageLanguage) && parseTag(tag),
+  );
+  // The letters have these digits and this calendar in every language.
+  locale = `${new Intl.Locale(regionalTag ?? "en", { numberingSystem: "latn", calendar: "gregory" })}`;
   document.documentElement.lang = pageLanguage;
+  document.documentElement.dir = isRightToLeft ? "rtl" : "ltr";
 }
 
 export function getText(key: MessageKey, values: Record<string, string | number> = {}): string {
-  return MESSAGES[pageLanguage][key].replace(/\{(\w+)\}/g, (_, name: string) =>
-    (values[name] ?? "").toLocaleString(locale),
-  );
+  const text =
+    translatedTexts?.[`page.${key}`] ?? (MESSAGES[getBaseLanguage(pageLanguage)] ?? ENGLISH)[key];
+  return text.replace(/\{(\w+)\}/g, (_, name: string) => {
+    const value = (values[name] ?? "").toLocaleString(locale);
+    return isRightToLeft ? `\u2068${value}\u2069` : value;
+  });
+}
+
+/** Like `localizeText`, for a text with telephone numbers. */
+export function localizeHelpline(text: LocalizedText): ReturnType<typeof localizeText> {
+  const localized = localizeText(text);
+  return { ...localized, children: localized.children.replace(GROUPED_NUMBER, "\u2066$&\u2069") };
 }
 
 /** Returns element properties that show a manifest's text, marked with its language. */

@@ -48,10 +48,11 @@ export function QuestionScreen(properties: QuestionProperties) {
       <p class="hint">
         {getText("question.position", { number: index + 1, count: questions.length })}
       </p>
-      <fieldset>
+      <fieldset aria-describedby={question.explanation && "explanation"}>
         <legend>
           <Heading {...localizeText(question.text)} />
         </legend>
+        {question.explanation && <p id="explanation" {...localizeText(question.explanation)} />}
         {children}
         {problem && answer === undefined && <ProblemNotice problem={problem} />}
         {question.choices.map((choice, choiceIndex) =>

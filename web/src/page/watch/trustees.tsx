@@ -49,7 +49,9 @@ export function OperatorCard({ election: { manifest } }: { election: Election })
   const renderNames = (identities: Identity[]) => (
     <ul>
       {identities.map(({ name }) => (
-        <li dir="auto">{name}</li>
+        <li>
+          <bdi>{name}</bdi>
+        </li>
       ))}
     </ul>
   );

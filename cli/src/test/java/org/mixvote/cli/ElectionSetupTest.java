@@ -95,6 +95,51 @@ class ElectionSetupTest {
   }
 
   @Test
+  void printsLargeLettersInAnAddedLanguageOnceNoTextIsMissing() throws IOException {
+    Path textsFile = getFile("italian.csv");
+    runCommand("election translation-template --output ?", textsFile).assertSuccess();
+    editElectionFile("# [translations]\n# it", "[translations]\nit");
+    editElectionFile("# helpline", "shuffle_proof = \"terelius-wikstrom\"\nhelpline");
+    editElectionFile("# explanation", "explanation");
+    writeDraft("draft").assertFailure(1, "letter.cast has no translation");
+    Files.writeString(
+        textsFile,
+        Files.readString(textsFile).replaceAll("\"([^\"]*)\",\"\"\r", "\"$1\",\"IT $1\"\r"));
+    writeDraft("draft")
+        .assertFailure(1, "explanation of question bridge has no text in language it");
+    editElectionFile(" de = ", " it = ");
+    assertThat(writeDraft("draft").assertSuccess().output())
+        .contains("Translation [it]", "explanation: [it]");
+    issueCodes("draft", 0).assertSuccess();
+    issueCodes("draft", 1).assertSuccess();
+    signRoll(0, 1, 0).assertSuccess();
+    signRoll(1, 0, 1).assertSuccess();
+    runCommand(
+            "election manifest --draft ? --roll ? --signature ? ? --output ?",
+            getFile("draft"),
+            getFile("roll-0"),
+            getFile("signature-1"),
+            getFile("signature-0"),
+            getFile("manifest"))
+        .assertSuccess();
+
+    writeLargeLetters("id\n3\n12").assertFailure(1, "line 3: 0 voters have the id \"12\"");
+    assertThat(writeLargeLetters("id\n3\n011").assertSuccess().output())
+        .contains("Wrote 2 letters");
+
+    try (Stream<Path> files = Files.list(getFile("large"))) {
+      assertThat(Files.readString(files.findAny().orElseThrow()))
+          .contains(
+              "Voter 3<",
+              "Voter 11<",
+              "IT How to vote",
+              "Telefon 0800",
+              "https://check.example.net")
+          .doesNotContain("Voter 1<");
+    }
+  }
+
+  @Test
   void refusesRepeatedPartsAndPartsOfAnotherDraft() {
     writeDraft("draft").assertSuccess();
     writeDraft("other-draft").assertSuccess();
@@ -302,6 +347,16 @@ class ElectionSetupTest {
   private CommandResult issueCodes(String draftName, int registrar) {
     importVoters(draftName, registrar, 0).assertSuccess();
     return runAsRegistrar(registrar, "issue --roll-part ?", getFile("part-" + registrar));
+  }
+
+  private CommandResult writeLargeLetters(String registerIds) throws IOException {
+    return runAsRegistrar(
+        0,
+        "letters --format large-print --language IT --url https://vote.example.org --checker-url https://check.example.net --register-ids ? --manifest ? --election-id ? --output-directory ?",
+        Files.writeString(getFile("ids.csv"), registerIds),
+        getFile("manifest"),
+        Manifest.read(getFile("manifest")).getElectionId(),
+        getFile("large"));
   }
 
   private CommandResult writeMailMerge(int registrar, String electionId) {

@@ -2,6 +2,7 @@ package org.mixvote.administration.draft;
 
 import java.time.OffsetDateTime;
 import java.util.List;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import org.mixvote.common.Hash;
 import org.mixvote.common.VerificationException;
@@ -9,6 +10,7 @@ import org.mixvote.election.manifest.ElectionRules;
 import org.mixvote.election.manifest.LocalizedText;
 import org.mixvote.election.manifest.Manifest;
 import org.mixvote.election.manifest.ManifestBuilder;
+import org.mixvote.election.manifest.Presentation;
 import org.mixvote.election.manifest.Question;
 import org.mixvote.election.manifest.Roll;
 import org.mixvote.election.manifest.RuleSettings;
@@ -26,6 +28,7 @@ public record ElectionDraft(
     Hash nonce,
     LocalizedText title,
     List<Question> questions,
+    @Nullable Presentation presentation,
     int rollSize,
     Rules rules,
     Participants participants) {
@@ -51,7 +54,10 @@ public record ElectionDraft(
 
   public ElectionDraft {
     ElectionRules.requireFormatVersion(formatVersion, rules.settings());
-    createBuilder(nonce, title, questions, rules, participants).validateDraft(rollSize);
+    presentation = Presentation.EMPTY.equals(presentation) ? null : presentation;
+    createBuilder(nonce, title, questions, rules, participants)
+        .setPresentation(Objects.requireNonNullElse(presentation, Presentation.EMPTY))
+        .validateDraft(rollSize);
   }
 
   /** Creates a draft with a fresh nonce. */
@@ -67,6 +73,7 @@ public record ElectionDraft(
         nonce,
         title,
         questions,
+        /* presentation= */ null,
         rollSize,
         rules,
         participants);
@@ -80,6 +87,7 @@ public record ElectionDraft(
         manifest.getNonce(),
         manifest.getTitle(),
         manifest.getQuestions(),
+        manifest.getPresentation(),
         manifest.getRollSize(),
         new Rules(
             manifest.getOpeningTime(),
@@ -91,6 +99,15 @@ public record ElectionDraft(
             manifest.getTimeouts(),
             settings),
         new Participants(manifest.getReplicas(), manifest.getMixers(), manifest.getRegistrars()));
+  }
+
+  public ElectionDraft withPresentation(Presentation newPresentation) {
+    return new ElectionDraft(
+        formatVersion, nonce, title, questions, newPresentation, rollSize, rules, participants);
+  }
+
+  public Presentation getPresentationOrEmpty() {
+    return Objects.requireNonNullElse(presentation, Presentation.EMPTY);
   }
 
   public int requireRegistrarIndex(KeyFile key) {
@@ -111,6 +128,7 @@ public record ElectionDraft(
           "roll.size", "the roll has %s keys, the draft %s".formatted(roll.getSize(), rollSize));
     }
     return createBuilder(nonce, title, questions, rules, participants)
+        .setPresentation(getPresentationOrEmpty())
         .setRoll(roll.getReference(), rollSignatures)
         .build();
   }

@@ -11,8 +11,12 @@ import java.time.ZoneId;
 import java.time.ZonedDateTime;
 import java.util.List;
 import java.util.Map;
+import java.util.SortedMap;
+import java.util.TreeMap;
 import java.util.stream.Collectors;
+import org.apache.commons.io.function.IOFunction;
 import org.mixvote.administration.input.Document;
+import org.mixvote.administration.translation.TranslationFile;
 import org.mixvote.common.MalformedDataException;
 import org.mixvote.crypto.ballot.AnswerCodec;
 import org.mixvote.election.json.Constraints;
@@ -21,6 +25,7 @@ import org.mixvote.election.manifest.CascadeSettings;
 import org.mixvote.election.manifest.Choice;
 import org.mixvote.election.manifest.LocalizedText;
 import org.mixvote.election.manifest.ManifestBuilder;
+import org.mixvote.election.manifest.Presentation;
 import org.mixvote.election.manifest.Question;
 import org.mixvote.election.manifest.RuleSettings;
 import org.mixvote.election.manifest.ShuffleScheme;
@@ -34,6 +39,8 @@ public record ElectionFile(ElectionDraft draft, ZoneId openingZone, ZoneId closi
 
   /** The longest title that a letter prints legibly. */
   private static final int MAXIMUM_TITLE_LENGTH = 600;
+
+  private static final int MAXIMUM_HELPLINE_LENGTH = 300;
 
   private static final List<String> KEYS =
       List.of(
@@ -54,6 +61,8 @@ public record ElectionFile(ElectionDraft draft, ZoneId openingZone, ZoneId closi
           "shuffle_proof",
           "round_limit",
           "questions",
+          "helpline",
+          "translations",
           "timeouts",
           "cascade");
 
@@ -83,7 +92,10 @@ public record ElectionFile(ElectionDraft draft, ZoneId openingZone, ZoneId closi
                       readIdentities(file, root.getField("replicas")),
                       readIdentities(file, root.getField("mixers")),
                       readIdentities(file, root.getField("registrars"))));
-          return new ElectionFile(draft, openingTime.getZone(), closingTime.getZone());
+          return new ElectionFile(
+              draft.withPresentation(parsePresentation(file, root)),
+              openingTime.getZone(),
+              closingTime.getZone());
         });
   }
 
@@ -162,13 +174,36 @@ public record ElectionFile(ElectionDraft draft, ZoneId openingZone, ZoneId closi
         : parsed.withMinimumTickGap();
   }
 
+  private static Presentation parsePresentation(Path electionFile, Document root) {
+    SortedMap<String, SortedMap<String, String>> translations = new TreeMap<>();
+    root.findField("translations")
+        .ifPresent(
+            paths ->
+                paths
+                    .listKeys()
+                    .forEach(
+                        tag ->
+                            translations.put(
+                                tag,
+                                readFile(
+                                    electionFile,
+                                    paths.getField(tag),
+                                    TranslationFile::readTexts))));
+    return new Presentation(
+        root.findField("helpline")
+            .map(text -> parseText(text, MAXIMUM_HELPLINE_LENGTH))
+            .orElse(null),
+        translations);
+  }
+
   private static Question parseQuestion(Document question) {
-    question.requireKnownKeys(List.of("id", "text", "choices"));
+    question.requireKnownKeys(List.of("id", "text", "explanation", "choices"));
     String id = question.getField("id").toText();
     try {
       return new Question(
           id,
           parseText(question.getField("text")),
+          question.findField("explanation").map(ElectionFile::parseText).orElse(null),
           question.getField("choices").toList(1, AnswerCodec.MAXIMUM_CHOICE_COUNT).stream()
               .map(ElectionFile::parseChoice)
               .toList());
@@ -209,13 +244,13 @@ public record ElectionFile(ElectionDraft draft, ZoneId openingZone, ZoneId closi
 
   private static List<Identity> readIdentities(Path electionFile, Document paths) {
     return paths.toList(1, MAXIMUM_IDENTITY_FILE_COUNT).stream()
-        .map(path -> readIdentity(electionFile, path))
+        .map(path -> readFile(electionFile, path, Identity::read))
         .toList();
   }
 
-  private static Identity readIdentity(Path electionFile, Document path) {
+  private static <T> T readFile(Path electionFile, Document path, IOFunction<Path, T> reader) {
     try {
-      return Identity.read(electionFile.resolveSibling(path.toText()));
+      return reader.apply(electionFile.resolveSibling(path.toText()));
     } catch (InvalidPathException _) {
       throw path.createError("a file path");
     } catch (IOException exception) {

@@ -10,6 +10,7 @@ import java.util.stream.Stream;
 import org.mixvote.administration.output.Language;
 import org.mixvote.election.manifest.LocalizedText;
 import org.mixvote.election.manifest.Manifest;
+import org.mixvote.election.manifest.Presentation;
 import org.mixvote.election.manifest.Question;
 import org.mixvote.election.manifest.RuleSettings;
 import org.mixvote.election.participant.Identity;
@@ -36,6 +37,7 @@ public final class ElectionPreview {
             draft.questions().stream()
                 .map(ElectionPreview::formatQuestion)
                 .collect(Collectors.joining()),
+            formatPresentation(draft.getPresentationOrEmpty()),
             formatParticipants(draft.participants()),
             Coalitions.of(draft.participants()).formatText()
                 + SharedOperators.formatText(draft.participants()),
@@ -108,9 +110,28 @@ public final class ElectionPreview {
         + question.id()
         + "\n"
         + formatTranslations("  ", question.text())
+        + (question.explanation() == null
+            ? ""
+            : formatTranslations("  explanation: ", question.explanation()))
         + question.choices().stream()
             .map(choice -> formatTranslations("    " + choice.id() + ": ", choice.text()))
             .collect(Collectors.joining());
+  }
+
+  /** Hundreds of texts would hide the questions, so a translation is only counted. */
+  private static String formatPresentation(Presentation presentation) {
+    LocalizedText helpline = presentation.helpline();
+    StringBuilder text =
+        new StringBuilder(
+            helpline == null ? "" : "Helpline\n" + formatTranslations("  ", helpline));
+    presentation
+        .translations()
+        .forEach(
+            (tag, texts) ->
+                text.append(
+                    "Translation [%s]: %s texts of the page and the letters; proofread them in the draft file\n"
+                        .formatted(tag, texts.size())));
+    return text.toString();
   }
 
   /** Shows every translation, because swapped choices in one language would reverse its votes. */

@@ -6,9 +6,7 @@ import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.HashSet;
-import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.UnaryOperator;
@@ -17,7 +15,6 @@ import org.mixvote.administration.input.CsvTable;
 import org.mixvote.common.MalformedDataException;
 import org.mixvote.election.json.Json;
 import org.mixvote.election.manifest.CascadeSettings;
-import org.mixvote.election.manifest.LocalizedText;
 import org.mixvote.election.manifest.ManifestBuilder;
 import org.mixvote.election.manifest.Question;
 import org.mixvote.election.manifest.RuleSettings;
@@ -66,6 +63,7 @@ public final class SafetyRules {
   private static List<String> listViolations(
       ElectionDraft draft, UnaryOperator<String> choiceNormalizer) {
     List<String> violations = listParticipantViolations(draft.participants());
+    violations.addAll(LanguageRules.listViolations(draft));
     int minimumBallotCount = draft.rules().minimumBallotCount();
     if (minimumBallotCount < ManifestBuilder.DEFAULT_MINIMUM_BALLOT_COUNT) {
       violations.add(
@@ -78,7 +76,7 @@ public final class SafetyRules {
               .formatted(minimumBallotCount, draft.rollSize()));
     }
     for (Question question : draft.questions()) {
-      for (String tag : listLanguageTags(draft)) {
+      for (String tag : LanguageRules.listLanguageTags(draft)) {
         findRepeatedText(
                 question.choices().stream()
                     .map(choice -> choice.text().getText(tag))
@@ -113,15 +111,7 @@ public final class SafetyRules {
         .filter(question -> question.choices().size() == 1)
         .forEach(
             question -> warnings.add("question %s has only one choice".formatted(question.id())));
-    Map<String, LocalizedText> texts = mapTexts(draft);
-    for (String tag : listLanguageTags(draft)) {
-      texts.forEach(
-          (name, text) -> {
-            if (!text.translations().containsKey(tag)) {
-              warnings.add("%s has no text in language %s".formatted(name, tag));
-            }
-          });
-    }
+    warnings.addAll(LanguageRules.listWarnings(draft));
     return warnings;
   }
 
@@ -180,28 +170,5 @@ public final class SafetyRules {
   private static Optional<String> findRepeatedText(Stream<String> texts) {
     Set<String> distinctTexts = new HashSet<>();
     return texts.filter(text -> !distinctTexts.add(CsvTable.normalizeValue(text))).findFirst();
-  }
-
-  private static List<String> listLanguageTags(ElectionDraft draft) {
-    return mapTexts(draft).values().stream()
-        .flatMap(text -> text.translations().keySet().stream())
-        .distinct()
-        .toList();
-  }
-
-  private static Map<String, LocalizedText> mapTexts(ElectionDraft draft) {
-    Map<String, LocalizedText> texts = new LinkedHashMap<>();
-    texts.put("the title", draft.title());
-    for (Question question : draft.questions()) {
-      texts.put("question " + question.id(), question.text());
-      question
-          .choices()
-          .forEach(
-              choice ->
-                  texts.put(
-                      "choice %s of question %s".formatted(choice.id(), question.id()),
-                      choice.text()));
-    }
-    return texts;
   }
 }

@@ -1,7 +1,7 @@
 package org.mixvote.administration.letters;
 
 import java.util.OptionalLong;
-import org.mixvote.administration.output.Language;
+import org.mixvote.administration.translation.LetterLanguage;
 import org.mixvote.administration.voters.Voter;
 
 /**
@@ -12,7 +12,7 @@ import org.mixvote.administration.voters.Voter;
 record Letter(
     int rollIndex,
     Voter voter,
-    Language language,
+    LetterLanguage language,
     String code,
     String link,
     OptionalLong reissueLogIndex) {

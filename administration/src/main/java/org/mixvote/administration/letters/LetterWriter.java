@@ -4,24 +4,29 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
 import java.io.IOException;
+import java.net.URI;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalLong;
+import java.util.Set;
 import java.util.TreeMap;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Function;
 import java.util.function.IntConsumer;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
-import org.mixvote.administration.output.Language;
 import org.mixvote.administration.output.PrivateFiles;
 import org.mixvote.administration.proposal.ReissueProposal;
 import org.mixvote.administration.registrar.RegistrarDirectory;
 import org.mixvote.administration.registrar.ReissueHistory;
+import org.mixvote.administration.translation.LetterLanguage;
 import org.mixvote.administration.voters.BatchPipeline;
 import org.mixvote.administration.voters.NumberedVoter;
 import org.mixvote.administration.voters.ValueCounts;
@@ -55,13 +60,13 @@ public final class LetterWriter {
       int letterCount,
       int fileCount,
       Map<String, Integer> firstVoterByScript,
-      Language fallbackLanguage,
+      String fallbackLanguage,
       Map<String, Long> fallbackCounts) {}
 
   private final RegistrarDirectory source;
   private final Mailing mailing;
   private final LetterFormat format;
-  private final List<Language> languages;
+  private final List<LetterLanguage> languages;
   private final String linkPrefix;
 
   public LetterWriter(RegistrarDirectory source, Mailing mailing, LetterFormat format)
@@ -70,12 +75,11 @@ public final class LetterWriter {
     this.source = source;
     this.mailing = mailing;
     this.format = format;
-    languages = Language.listOffered(mailing.manifest().getTitle());
+    languages = LetterLanguage.listOffered(mailing.manifest());
+    URI pageUrl = mailing.addresses().page();
     linkPrefix =
-        mailing.pageUrl().toASCIIString()
-            + (mailing.pageUrl().getRawPath().isEmpty() && mailing.pageUrl().getRawQuery() == null
-                ? "/"
-                : "")
+        pageUrl.toASCIIString()
+            + (pageUrl.getRawPath().isEmpty() && pageUrl.getRawQuery() == null ? "/" : "")
             + "#election="
             + mailing.manifest().getElectionId();
   }
@@ -88,43 +92,63 @@ public final class LetterWriter {
   public Summary writeBatches(
       IndexRange range, int batchSize, Path outputDirectory, IntConsumer progressListener)
       throws IOException {
-    Map<Integer, ReissueHistory.Replacement> replacements = readReplacements(range);
+    BitSet rollIndexes = new BitSet();
+    rollIndexes.set(range.from(), range.to());
+    return writeBatches(rollIndexes, batchSize, outputDirectory, progressListener);
+  }
+
+  /** Writes the latest letter of each voter in {@code rollIndexes} to a new directory. */
+  public Summary writeBatches(
+      BitSet rollIndexes, int batchSize, Path outputDirectory, IntConsumer progressListener)
+      throws IOException {
+    Map<Integer, ReissueHistory.Replacement> replacements = readReplacements(rollIndexes);
     requireUnambiguousAddresses(replacements);
     PrivateFiles.createDirectory(outputDirectory);
     Map<String, Integer> firstVoterByScript = new TreeMap<>();
     ValueCounts fallbacks = new ValueCounts(Voter.MAXIMUM_COUNTED_LANGUAGE_COUNT);
+    AtomicInteger writtenCount = new AtomicInteger();
+    Set<String> usedTags = new HashSet<>();
+    int lastRollIndex = rollIndexes.length() - 1;
     try (BatchPipeline<NumberedVoter> pipeline =
         new BatchPipeline<>(
             batch -> {
               writeBatch(batch, replacements, outputDirectory);
-              progressListener.accept(batch.getLast().rollIndex() + 1 - range.from());
+              progressListener.accept(writtenCount.addAndGet(batch.size()));
             })) {
       source
           .getVoters()
           .readVoters(
-              rollIndex -> rollIndex >= range.from() && rollIndex < range.to(),
+              rollIndexes::get,
               entry -> {
-                recordScripts(entry, firstVoterByScript);
+                recordScripts(
+                    entry.voter().name() + entry.voter().addressLines(),
+                    entry.rollIndex(),
+                    firstVoterByScript);
+                LetterLanguage language = selectLanguage(entry.voter());
+                if (usedTags.add(language.getTag())) {
+                  recordScripts(
+                      language.formatMessage("cast"), entry.rollIndex(), firstVoterByScript);
+                }
                 if (lacksLanguage(entry.voter())) {
                   fallbacks.addValue(entry.voter().language());
                 }
-                if (pipeline.addElement(entry) == batchSize
-                    || entry.rollIndex() == range.to() - 1) {
+                if (pipeline.addElement(entry) == batchSize || entry.rollIndex() == lastRollIndex) {
                   pipeline.submitBatch();
                 }
               });
     }
     return new Summary(
-        range.size(),
-        Math.ceilDiv(range.size(), batchSize),
+        writtenCount.get(),
+        Math.ceilDiv(writtenCount.get(), batchSize),
         firstVoterByScript,
-        mailing.defaultLanguage(),
+        mailing.defaultLanguage().getTag(),
         fallbacks.toMap());
   }
 
   /** Returns whether {@code voter} has a language in which no letter can be printed. */
   public boolean lacksLanguage(Voter voter) {
-    return !voter.language().isEmpty() && !selectLanguage(voter).getTag().equals(voter.language());
+    return !voter.language().isEmpty()
+        && LetterLanguage.findLanguage(languages, voter.language()).isEmpty();
   }
 
   /**
@@ -165,13 +189,13 @@ public final class LetterWriter {
     return recipient;
   }
 
-  private Map<Integer, ReissueHistory.Replacement> readReplacements(IndexRange range)
+  private Map<Integer, ReissueHistory.Replacement> readReplacements(BitSet rollIndexes)
       throws IOException {
     Map<Integer, ReissueHistory.Replacement> replacements = new HashMap<>();
     for (int rollIndex : source.getReissueHistory().listRollIndexes()) {
       ReissueHistory.Replacement latest =
           source.getReissueHistory().readHistory(rollIndex).latest();
-      if (latest != null && rollIndex >= range.from() && rollIndex < range.to()) {
+      if (latest != null && rollIndexes.get(rollIndex)) {
         replacements.put(rollIndex, latest);
       }
     }
@@ -231,21 +255,22 @@ public final class LetterWriter {
         voter -> createLatestLetter(voter, replacements.get(voter.rollIndex())));
   }
 
-  private static void recordScripts(NumberedVoter entry, Map<String, Integer> firstVoterByScript) {
-    (entry.voter().name() + entry.voter().addressLines())
-        .codePoints()
+  private static void recordScripts(
+      String text, int rollIndex, Map<String, Integer> firstVoterByScript) {
+    text.codePoints()
         .filter(
-            codePoint -> codePoint >= FIRST_NON_LATIN_CODE_POINT && Character.isLetter(codePoint))
+            codePoint ->
+                codePoint >= FIRST_NON_LATIN_CODE_POINT
+                    && Character.isLetter(codePoint)
+                    && Character.UnicodeScript.of(codePoint) != Character.UnicodeScript.COMMON)
         .forEach(
             codePoint ->
                 firstVoterByScript.putIfAbsent(
-                    Character.UnicodeScript.of(codePoint).name(), entry.rollIndex()));
+                    Character.UnicodeScript.of(codePoint).name(), rollIndex));
   }
 
-  private Language selectLanguage(Voter voter) {
-    return languages.stream()
-        .filter(offered -> offered.getTag().equals(voter.language()))
-        .findFirst()
+  private LetterLanguage selectLanguage(Voter voter) {
+    return LetterLanguage.findLanguage(languages, voter.language())
         .orElse(mailing.defaultLanguage());
   }
 

@@ -4,43 +4,52 @@ import static java.util.Objects.requireNonNull;
 import static org.mixvote.administration.output.PrintableHtml.escapeText;
 
 import java.io.IOException;
-import java.util.EnumMap;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.stream.Collectors;
-import java.util.stream.IntStream;
-import org.mixvote.administration.output.Language;
 import org.mixvote.administration.output.PrintableHtml;
+import org.mixvote.administration.translation.LetterLanguage;
 import org.mixvote.administration.voters.Voter;
-import org.mixvote.election.manifest.Manifest;
-import org.mixvote.election.participant.Identity;
 
-/** One A4 page for each letter: the address in the top third, the code in the middle third. */
+/** Letters on A4 paper, with the address in the top third and the code below it. */
 public final class PrintFormat extends LetterFormat {
+  /** The layout of a letter. */
+  public enum Size {
+    /** Exactly one page. */
+    STANDARD,
+    /** The code on one page with the QR code in a marked corner, and the text on further pages. */
+    LARGE
+  }
+
   /** Separates the fixed parts of a page. Escaped text cannot contain it. */
   private static final String FIELD = "<field>";
 
-  private static final int FULL_SIZE_TITLE_LENGTH = 150;
-  private static final int FIRST_WIDE_CODE_POINT = 0x2e80;
+  private static final double FULL_SIZE_TITLE_WIDTH_EM = 84;
 
   private final Mailing mailing;
-  private final Map<Language, List<String>> fixedParts = new EnumMap<>(Language.class);
+  private final Size size;
+  private final Map<String, List<String>> fixedPartsByTag = new HashMap<>();
 
-  public PrintFormat(Mailing mailing) {
+  public PrintFormat(Mailing mailing, Size size) {
     this.mailing = mailing;
-    for (Language language : Language.listOffered(mailing.manifest().getTitle())) {
-      String page =
-          formatAddressSection(language)
-              + formatCodeSection(language)
-              + formatAdviceSection(language);
-      fixedParts.put(language, List.of(page.split(FIELD, -1)));
+    this.size = size;
+    for (LetterLanguage language : LetterLanguage.listOffered(mailing.manifest())) {
+      String letter =
+          "<article class=\"letter%s\" lang=\"%s\" dir=\"%s\">%s</article>\n"
+              .formatted(
+                  size == Size.LARGE ? " large" : "",
+                  language.getTag(),
+                  getDirection(language),
+                  size == Size.LARGE ? formatLargePages(language) : formatStandardPage(language));
+      fixedPartsByTag.put(language.getTag(), List.of(letter.split(FIELD, -1)));
     }
   }
 
   @Override
   String formatFileName(String voterRange) {
-    return "letters-" + voterRange + ".html";
+    return (size == Size.LARGE ? "large-print-" : "letters-") + voterRange + ".html";
   }
 
   @Override
@@ -50,14 +59,14 @@ public final class PrintFormat extends LetterFormat {
 
   @Override
   String formatFileStart() throws IOException {
-    Language language = mailing.defaultLanguage();
+    LetterLanguage language = mailing.defaultLanguage();
     return PrintableHtml.formatDocumentStart(
         language.getTag(), language.selectTranslation(mailing.manifest().getTitle()));
   }
 
   @Override
   String formatLetter(Letter letter) {
-    List<String> parts = requireNonNull(fixedParts.get(letter.language()));
+    List<String> parts = requireNonNull(fixedPartsByTag.get(letter.language().getTag()));
     List<String> fields =
         List.of(
             formatRecipient(letter.voter()),
@@ -77,117 +86,93 @@ public final class PrintFormat extends LetterFormat {
     return PrintableHtml.DOCUMENT_END;
   }
 
+  private String formatStandardPage(LetterLanguage language) {
+    String title = language.selectTranslation(mailing.manifest().getTitle());
+    // A long title shrinks so that it covers a constant area.
+    double scale =
+        Math.min(1, Math.sqrt(FULL_SIZE_TITLE_WIDTH_EM / TextWidths.estimateWidth(title)));
+    String heading =
+        String.format(Locale.ROOT, "<h1 style=\"--scale: %.2f\">%s</h1>", scale, escapeText(title));
+    return "<div class=\"sheet\">%s<section class=\"credential\">%s<field></section>%s</div>"
+        .formatted(
+            formatHeader(language, heading + formatRehearsalNotice(language)),
+            formatCredential(language),
+            new AdviceSection(mailing, language).formatFittedHtml());
+  }
+
+  private String formatLargePages(LetterLanguage language) {
+    return """
+        <div class="sheet">%s<section class="credential">%s</section>
+        <section class="corner"><p dir="%s">%s</p><field></section></div>
+        <h1>%s</h1>%s%s"""
+        .formatted(
+            formatHeader(language, ""),
+            formatCredential(language),
+            getDirection(language),
+            escapeText(language.formatMessage("corner")),
+            escapeText(language.selectTranslation(mailing.manifest().getTitle())),
+            formatRehearsalNotice(language),
+            new AdviceSection(mailing, language).formatFlowingHtml());
+  }
+
+  private String formatHeader(LetterLanguage language, String subject) {
+    return """
+        <header><address><div class="sender">%s</div><field></address>
+        <div class="subject" dir="%s"><p>%s</p>%s<field></div></header>
+        """
+        .formatted(
+            escapeText(mailing.getSenderName()),
+            getDirection(language),
+            escapeText(
+                language.formatMessage(
+                    "position",
+                    Map.of(
+                        "number",
+                        mailing.getCodeNumber(),
+                        "count",
+                        mailing.manifest().getRegistrars().size()))),
+            subject);
+  }
+
+  private String formatCredential(LetterLanguage language) {
+    return """
+        <dl><dt>%s</dt><dd class="url">%s</dd>
+        <dt>%s</dt><dd class="code"><field></dd>
+        <dt>%s</dt><dd class="code"><field></dd></dl>
+        """
+        .formatted(
+            escapeText(language.formatMessage("page")),
+            escapeText(mailing.addresses().page().toString()),
+            escapeText(language.formatMessage("voterNumber")),
+            escapeText(language.formatMessage("code", Map.of("number", mailing.getCodeNumber()))));
+  }
+
+  private String formatRehearsalNotice(LetterLanguage language) {
+    return mailing.manifest().isRehearsal()
+        ? formatNotice(language.formatMessage("rehearsal"))
+        : "";
+  }
+
+  private static String formatReissueNotice(Letter letter) {
+    return letter.reissueLogIndex().isEmpty()
+        ? ""
+        : formatNotice(
+            letter
+                .language()
+                .formatMessage("reissue", Map.of("number", letter.reissueLogIndex().getAsLong())));
+  }
+
+  private static String formatNotice(String text) {
+    return "<p class=\"notice\">" + escapeText(text) + "</p>";
+  }
+
   private static String formatRecipient(Voter voter) {
     return voter.listEnvelopeLines().stream()
         .map(line -> "<bdi>" + escapeText(line) + "</bdi>")
         .collect(Collectors.joining("<br>"));
   }
 
-  private static String formatReissueNotice(Letter letter) {
-    return letter.reissueLogIndex().isEmpty()
-        ? ""
-        : "<p class=\"notice\">"
-            + formatMessage(
-                letter.language(), "letter.reissue", letter.reissueLogIndex().getAsLong())
-            + "</p>";
-  }
-
-  private String formatAddressSection(Language language) {
-    Manifest manifest = mailing.manifest();
-    return """
-        <article class="letter" lang="%s"><header>
-        <address><div class="sender">%s</div><field></address>
-        <div class="subject"><p>%s</p>%s%s<field></div>
-        </header>
-        """
-        .formatted(
-            language.getTag(),
-            escapeText(getSenderName()),
-            formatMessage(
-                language,
-                "letter.position",
-                mailing.getCodeNumber(),
-                manifest.getRegistrars().size()),
-            formatTitle(language.selectTranslation(manifest.getTitle())),
-            manifest.isRehearsal()
-                ? "<p class=\"notice\">" + formatMessage(language, "rehearsal") + "</p>"
-                : "");
-  }
-
-  /** Shrinks a long title so that it covers a constant area. */
-  private static String formatTitle(String title) {
-    int width =
-        title.codePoints().map(codePoint -> codePoint < FIRST_WIDE_CODE_POINT ? 1 : 2).sum();
-    double scale = Math.min(1, Math.sqrt((double) FULL_SIZE_TITLE_LENGTH / width));
-    return String.format(
-        Locale.ROOT, "<h1 style=\"--scale: %.2f\">%s</h1>", scale, escapeText(title));
-  }
-
-  private String formatCodeSection(Language language) {
-    return """
-        <section class="credential"><dl>
-        <dt>%s</dt><dd class="url">%s</dd>
-        <dt>%s</dt><dd class="code"><field></dd>
-        <dt>%s</dt><dd class="code"><field></dd>
-        </dl><field></section>
-        """
-        .formatted(
-            formatMessage(language, "letter.page"),
-            escapeText(mailing.pageUrl().toString()),
-            formatMessage(language, "voterNumber"),
-            formatMessage(language, "code", mailing.getCodeNumber()));
-  }
-
-  private String formatAdviceSection(Language language) {
-    Manifest manifest = mailing.manifest();
-    List<Identity> registrars = manifest.getRegistrars();
-    String senders =
-        IntStream.range(0, registrars.size())
-            .mapToObj(
-                index ->
-                    language.formatMessage("code", index + 1)
-                        + " ("
-                        + registrars.get(index).name()
-                        + ")")
-            .collect(Collectors.joining(", "));
-    return """
-        <dl class="facts"><dt>%s</dt><dd>%s</dd><dt>%s</dt><dd>%s</dd></dl>
-        <h2>%s</h2><ol><li>%s%s</li><li>%s</li><li>%s</li></ol>
-        <p>%s</p><p><strong>%s</strong> %s</p>
-        <footer>%s<br><code>%s</code>%s</footer></article>
-        """
-        .formatted(
-            formatMessage(language, "opening"),
-            language.formatTime(manifest.getOpeningTime()),
-            formatMessage(language, "closing"),
-            language.formatTime(mailing.closingTime()),
-            formatMessage(language, "letter.instructions"),
-            formatMessage(language, "letter.collect", senders),
-            registrars.size() > 1 ? " " + formatMessage(language, "letter.sameAddress") : "",
-            formatMessage(language, "letter.signIn"),
-            formatMessage(language, "letter.cast"),
-            formatMessage(
-                language, manifest.isRevotingAllowed() ? "letter.revoting" : "letter.noRevoting"),
-            formatMessage(language, "letter.secrecy"),
-            formatMessage(language, "letter.loss", getSenderName()),
-            formatMessage(language, "electionId"),
-            PrintableHtml.formatHash(manifest.getElectionId()),
-            mailing
-                .pageHash()
-                .map(
-                    hash ->
-                        "<br>%s<br><code>%s</code>"
-                            .formatted(
-                                formatMessage(language, "letter.pageHash"),
-                                PrintableHtml.formatHash(hash)))
-                .orElse(""));
-  }
-
-  private String getSenderName() {
-    return mailing.manifest().getRegistrars().get(mailing.registrarIndex()).name();
-  }
-
-  private static String formatMessage(Language language, String key, Object... values) {
-    return escapeText(language.formatMessage(key, values));
+  private static String getDirection(LetterLanguage language) {
+    return language.isRightToLeft() ? "rtl" : "ltr";
   }
 }

@@ -7,11 +7,12 @@ import java.time.ZonedDateTime;
 import java.time.format.DateTimeFormatter;
 import java.util.List;
 import java.util.Locale;
+import java.util.Optional;
 import java.util.ResourceBundle;
 import java.util.stream.Stream;
 import org.mixvote.election.manifest.LocalizedText;
 
-/** A language of the voting page, in which letters and certificates are printed. */
+/** A built-in language of the voting page, the letters and the certificates. */
 public enum Language {
   EN,
   DE,
@@ -22,6 +23,13 @@ public enum Language {
     List<Language> offered =
         Stream.of(values()).filter(language -> language.hasTranslation(title)).toList();
     return offered.isEmpty() ? List.of(EN) : offered;
+  }
+
+  /** Returns the language of which {@code tag} is a form. */
+  public static Optional<Language> findLanguage(String tag) {
+    return Stream.of(values())
+        .filter(language -> LocalizedText.isSameLanguage(language.getTag(), tag))
+        .findFirst();
   }
 
   public String getTag() {
@@ -64,7 +72,7 @@ public enum Language {
     return Locale.of(getTag());
   }
 
-  private boolean hasTranslation(LocalizedText text) {
+  public boolean hasTranslation(LocalizedText text) {
     return text.translations().keySet().stream()
         .anyMatch(tag -> Locale.forLanguageTag(tag).getLanguage().equals(getTag()));
   }

@@ -8,7 +8,7 @@ import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
 /** Recognises cells that an earlier program has damaged, and that must not be printed. */
-final class DamagedText {
+public final class DamagedText {
   /** Spreadsheets translate their error values. */
   private static final Pattern ERROR_VALUE =
       Pattern.compile(
@@ -52,6 +52,13 @@ final class DamagedText {
           Pattern.COMMENTS);
 
   private DamagedText() {}
+
+  /** Unlike a name, prose has question marks, but none that replace a script's letters. */
+  public static boolean isDamagedProse(String text) {
+    return ERROR_VALUE.matcher(text).matches()
+        || text.contains("??")
+        || findMisdecodedIndex(text.replace('?', ' ')) >= 0;
+  }
 
   static boolean isErrorValue(VoterField field, String cell) {
     if (!cell.startsWith("#") && cell.indexOf(':') < 0) {

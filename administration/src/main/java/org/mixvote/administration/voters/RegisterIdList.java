@@ -4,6 +4,8 @@ import java.io.IOException;
 import java.io.Reader;
 import java.nio.charset.Charset;
 import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -53,6 +55,30 @@ public record RegisterIdList(
           readRows(openCsv(reader), otherColumns, consumer);
           return file;
         });
+  }
+
+  /** Returns the roll indexes of all rows, or refuses the first row without exactly one voter. */
+  public BitSet requireVoters(VoterStore voters) throws IOException {
+    List<Row> rows = new ArrayList<>();
+    readRows(List.of(), rows::add);
+    Map<RegisterId, List<NumberedVoter>> votersById =
+        voters.findVoters(rows.stream().map(row -> RegisterId.of(row.id())).toList());
+    BitSet rollIndexes = new BitSet();
+    for (Row row : rows) {
+      List<NumberedVoter> matches = votersById.getOrDefault(RegisterId.of(row.id()), List.of());
+      if (matches.size() != 1) {
+        throw new MalformedDataException(
+            "%s: line %s: %s"
+                .formatted(
+                    file,
+                    row.lineNumber(),
+                    row.error()
+                        .orElse(
+                            "%s voters have the id \"%s\"".formatted(matches.size(), row.id()))));
+      }
+      rollIndexes.set(matches.getFirst().rollIndex());
+    }
+    return rollIndexes;
   }
 
   private CsvReader openCsv(Reader reader) throws IOException {

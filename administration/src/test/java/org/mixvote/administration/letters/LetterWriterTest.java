@@ -20,6 +20,7 @@ import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.stream.Stream;
 import javax.imageio.ImageIO;
@@ -33,7 +34,6 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.mixvote.administration.TestSetup;
-import org.mixvote.administration.output.Language;
 import org.mixvote.administration.output.SpreadsheetCsv;
 import org.mixvote.administration.voters.Voter;
 import org.mixvote.common.Hash;
@@ -107,21 +107,27 @@ class LetterWriterTest {
   @Test
   void printsThePostponedClosingTime() {
     Reschedule postponement =
-        new Reschedule(0, 0, Instant.parse("2030-06-03T10:00:00Z").toEpochMilli());
+        new Reschedule(
+            0,
+            Instant.parse("2030-06-02T09:00:00Z").toEpochMilli(),
+            Instant.parse("2030-06-03T10:00:00Z").toEpochMilli());
     Mailing mailing =
-        new Mailing(setup.getManifest(), 0, PAGE_URL, Language.EN)
+        new Mailing(setup.getManifest(), 0, VotingAddresses.of(PAGE_URL), Optional.empty())
             .withPostponement(TestSetup.KEYS.signReschedule(postponement));
     Letter letter =
         new Letter(
             0,
             new Voter("1", "Ann", List.of("Bern"), ""),
-            Language.EN,
+            mailing.defaultLanguage(),
             getCode(0, 0),
             PAGE_URL.toString(),
             OptionalLong.of(135));
 
-    assertThat(new PrintFormat(mailing).formatLetter(letter))
-        .contains("Monday, 3 June 2030, 12:00 (UTC+02:00)", "Replacement no. 135")
+    assertThat(new PrintFormat(mailing, PrintFormat.Size.STANDARD).formatLetter(letter))
+        .contains(
+            "Sunday, 2 June 2030, 11:00",
+            "Monday, 3 June 2030, 12:00 (UTC+02:00)",
+            "Replacement no. 135")
         .doesNotContain("20:00");
   }
 
@@ -149,7 +155,7 @@ class LetterWriterTest {
   @ParameterizedTest
   @ValueSource(strings = {"http://vote.example.org", "https://vote.example.org/#page=watch"})
   void refusesAnUnusablePageUrl(String url) {
-    assertThatThrownBy(() -> new Mailing(setup.getManifest(), 0, URI.create(url), Language.EN))
+    assertThatThrownBy(() -> VotingAddresses.of(URI.create(url)))
         .hasMessageContaining("expected an https URL");
   }
 
@@ -210,17 +216,28 @@ class LetterWriterTest {
 
   private Path writeLetter(int rollIndex) throws IOException {
     Mailing mailing =
-        new Mailing(setup.getManifest(), 1, PAGE_URL, Language.EN)
-            .withPageHash(Hash.fromHex("0123abcd".repeat(8)));
+        new Mailing(
+            setup.getManifest(),
+            1,
+            new VotingAddresses(
+                PAGE_URL,
+                Optional.empty(),
+                Optional.empty(),
+                List.of(),
+                Optional.of(Hash.fromHex("0123abcd".repeat(8)))),
+            Optional.empty());
     Path output = directory.resolve("letter-" + rollIndex);
-    new LetterWriter(setup.getRegistrar(1), mailing, new PrintFormat(mailing))
+    new LetterWriter(
+            setup.getRegistrar(1), mailing, new PrintFormat(mailing, PrintFormat.Size.STANDARD))
         .writeBatches(new IndexRange(rollIndex, rollIndex + 1), 1000, output, _ -> {});
     return output.resolve("letters-%1$08d-%1$08d.html".formatted(rollIndex));
   }
 
   private List<CSVRecord> writeMailMerge(int registrarIndex, SpreadsheetCsv csv, char separator)
       throws IOException {
-    Mailing mailing = new Mailing(setup.getManifest(), registrarIndex, PAGE_URL, Language.EN);
+    Mailing mailing =
+        new Mailing(
+            setup.getManifest(), registrarIndex, VotingAddresses.of(PAGE_URL), Optional.empty());
     Path output = directory.resolve(String.valueOf(registrarIndex));
     LetterWriter.Summary summary =
         new LetterWriter(

@@ -16,7 +16,9 @@ import org.mixvote.administration.draft.ElectionDraft;
 import org.mixvote.administration.draft.ElectionFile;
 import org.mixvote.administration.draft.ElectionPreview;
 import org.mixvote.administration.draft.SafetyRules;
+import org.mixvote.administration.output.SpreadsheetCsv;
 import org.mixvote.administration.registrar.RollSigning;
+import org.mixvote.administration.translation.TranslationFile;
 import org.mixvote.administration.voters.ImportSummary;
 import org.mixvote.cli.CommandClock;
 import org.mixvote.cli.ExitStatus;
@@ -34,6 +36,7 @@ import picocli.CommandLine.Parameters;
     description = "Turn an election file into a draft, and then into the manifest.",
     subcommands = {
       ElectionCommand.WriteTemplate.class,
+      ElectionCommand.WriteTranslationTemplate.class,
       ElectionCommand.CheckVoters.class,
       ElectionCommand.ShowPreview.class,
       ElectionCommand.WriteDraft.class,
@@ -71,6 +74,23 @@ public final class ElectionCommand {
       output.printResult(
           Map.of("election_file", outputFile.toString()),
           "Edit " + outputFile + ", then run 'mixvote election draft'.");
+    }
+  }
+
+  @Command(
+      name = "translation-template",
+      description = "Write the texts of the voting page and the letters as CSV, for a translator.")
+  static final class WriteTranslationTemplate extends Step {
+    @Option(names = "--separator", description = "comma or semicolon.")
+    SpreadsheetCsv separator = SpreadsheetCsv.COMMA;
+
+    @Override
+    void runStep() throws IOException {
+      int textCount = TranslationFile.writeTemplate(outputFile, separator);
+      output.printResult(
+          Map.of("translation_file", outputFile.toString(), "text_count", textCount),
+          "Translate the %s texts in %s, keeping each {placeholder}. Save it as \"CSV UTF-8\", and name it under [translations] in the election file."
+              .formatted(textCount, outputFile));
     }
   }
 

@@ -2,7 +2,8 @@ package org.mixvote.cli.setup;
 
 import java.io.IOException;
 import java.nio.file.Path;
-import java.util.Objects;
+import java.util.List;
+import java.util.Locale;
 import java.util.Optional;
 import java.util.OptionalInt;
 import org.jspecify.annotations.Nullable;
@@ -10,26 +11,34 @@ import org.mixvote.administration.letters.LetterWriter;
 import org.mixvote.administration.letters.MailMergeFormat;
 import org.mixvote.administration.letters.Mailing;
 import org.mixvote.administration.letters.PrintFormat;
-import org.mixvote.administration.output.Language;
+import org.mixvote.administration.letters.VotingAddresses;
 import org.mixvote.administration.output.SpreadsheetCsv;
 import org.mixvote.administration.proposal.ChangeState;
 import org.mixvote.administration.proposal.PostponementReceipt;
 import org.mixvote.administration.proposal.ReceiptNotes;
 import org.mixvote.administration.registrar.RegistrarDirectory;
 import org.mixvote.administration.registrar.ReissueHistory;
+import org.mixvote.administration.translation.LetterLanguage;
 import org.mixvote.cli.BoardOptions;
 import org.mixvote.cli.OutputOptions;
 import org.mixvote.common.Hash;
 import org.mixvote.common.MalformedDataException;
 import org.mixvote.common.VerificationException;
 import org.mixvote.election.manifest.Manifest;
+import org.mixvote.election.participant.AddressBook;
 import picocli.CommandLine.Option;
 
 /** The content and format of letters. */
 public final class LetterOptions {
   enum Format {
     HTML,
-    CSV
+    LARGE_PRINT,
+    CSV;
+
+    @Override
+    public String toString() {
+      return name().toLowerCase(Locale.ROOT).replace('_', '-');
+    }
   }
 
   @Option(names = "--url", required = true, paramLabel = "URL", description = "The voting page.")
@@ -41,7 +50,27 @@ public final class LetterOptions {
       description = "The output of 'page hash', to print on each letter.")
   @Nullable Hash pageHash;
 
-  @Option(names = "--format", description = "html for printable letters, csv for a mail merge.")
+  @Option(
+      names = "--second-url",
+      paramLabel = "URL",
+      description = "The voting page on another host, for when the first is down.")
+  @Nullable String secondPageUrl;
+
+  @Option(
+      names = "--checker-url",
+      paramLabel = "URL",
+      description = "The page at another operator, where voters check receipts and devices.")
+  @Nullable String checkerUrl;
+
+  @Option(
+      names = "--addresses",
+      paramLabel = "FILE",
+      description = "The addresses file, to print the replicas' public URLs.")
+  @Nullable Path addressesFile;
+
+  @Option(
+      names = "--format",
+      description = "html or large-print for printable letters, csv for a mail merge.")
   Format format = Format.HTML;
 
   @Option(names = "--separator", description = "For csv: comma or semicolon.")
@@ -49,9 +78,10 @@ public final class LetterOptions {
 
   @Option(
       names = "--language",
+      paramLabel = "TAG",
       description =
-          "en, de or fr, for voters with none of the election's languages. By default, the first of these in which the title is written.")
-  @Nullable Language language;
+          "For voters with none of the election's languages. By default, the first of en, de and fr in which the title is written, or else the first translation.")
+  @Nullable String languageTag;
 
   @Option(
       names = "--postponement",
@@ -86,11 +116,14 @@ public final class LetterOptions {
         new Mailing(
             manifest,
             source.getRegistrar().getIndex(),
-            BoardOptions.parseUrl(pageUrl),
-            Objects.requireNonNullElse(
-                language, Language.listOffered(manifest.getTitle()).getFirst()));
-    if (pageHash != null) {
-      mailing = mailing.withPageHash(pageHash);
+            readAddresses(),
+            Optional.ofNullable(languageTag));
+    for (LetterLanguage language : LetterLanguage.listOffered(manifest)) {
+      if (!language.getMissingKeys().isEmpty()) {
+        output.printProgress(
+            "warning: the manifest has no text in language %s for %s, which letters have in English"
+                .formatted(language, language.getMissingKeys()));
+      }
     }
     source.requireManifest(manifest);
     Optional<PostponementReceipt> latest =
@@ -103,7 +136,20 @@ public final class LetterOptions {
     return new LetterWriter(
         source,
         mailing,
-        format == Format.HTML ? new PrintFormat(mailing) : new MailMergeFormat(mailing, separator));
+        switch (format) {
+          case HTML -> new PrintFormat(mailing, PrintFormat.Size.STANDARD);
+          case LARGE_PRINT -> new PrintFormat(mailing, PrintFormat.Size.LARGE);
+          case CSV -> new MailMergeFormat(mailing, separator);
+        });
+  }
+
+  private VotingAddresses readAddresses() throws IOException {
+    return new VotingAddresses(
+        BoardOptions.parseUrl(pageUrl),
+        Optional.ofNullable(secondPageUrl).map(BoardOptions::parseUrl),
+        Optional.ofNullable(checkerUrl).map(BoardOptions::parseUrl),
+        addressesFile == null ? List.of() : AddressBook.read(addressesFile).getPublicUrls(),
+        Optional.ofNullable(pageHash));
   }
 
   /**

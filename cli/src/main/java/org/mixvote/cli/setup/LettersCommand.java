@@ -2,6 +2,7 @@ package org.mixvote.cli.setup;
 
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.BitSet;
 import java.util.Objects;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
@@ -50,6 +51,13 @@ final class LettersCommand implements Callable<Integer> {
       description = "The last voter number. By default the roll's last.")
   @Nullable Integer lastRollIndex;
 
+  @Option(
+      names = "--register-ids",
+      paramLabel = "FILE",
+      description = "A CSV file of register ids: write only these voters' letters.")
+  @Nullable Path registerIdsFile;
+
+  @Mixin RegisterIdListOptions registerIdOptions;
   @Mixin OutputOptions output;
 
   @Override
@@ -57,16 +65,18 @@ final class LettersCommand implements Callable<Integer> {
     Manifest manifest = manifestOptions.readManifest();
     IndexRange range = selectRange(manifest.getRollSize());
     RegistrarDirectory source = data.openDirectory(key);
+    BitSet rollIndexes = selectVoters(range, source);
+    int letterCount = rollIndexes.cardinality();
     LetterWriter writer = letters.createWriter(manifest, source, /* rescheduleCount= */ 0, output);
     int size = Objects.requireNonNullElse(batchSize, writer.getDefaultBatchSize());
     UsageException.requireRange("--batch-size", size, 1, LetterWriter.MAXIMUM_BATCH_SIZE);
     Progress progress = new Progress(output::printProgress);
     LetterWriter.Summary summary =
         writer.writeBatches(
-            range,
+            rollIndexes,
             size,
             outputDirectory,
-            count -> progress.reportCount("letters", count, range.size()));
+            count -> progress.reportCount("letters", count, letterCount));
     summary
         .firstVoterByScript()
         .forEach(
@@ -75,7 +85,7 @@ final class LettersCommand implements Callable<Integer> {
                     "Printing needs a font for the script %s: proofread the letter of voter number %s."
                         .formatted(script, rollIndex)));
     for (int rollIndex : source.getReissueHistory().listRollIndexes()) {
-      if (rollIndex >= range.from() && rollIndex < range.to()) {
+      if (rollIndexes.get(rollIndex)) {
         LetterOptions.warnOfLaterReissue(source, rollIndex, output);
       }
     }
@@ -83,14 +93,23 @@ final class LettersCommand implements Callable<Integer> {
       output.printProgress(
           "Letters in %s instead of the voter's language: %s"
               .formatted(
-                  summary.fallbackLanguage().getTag(),
-                  ValueCounts.formatCounts(summary.fallbackCounts())));
+                  summary.fallbackLanguage(), ValueCounts.formatCounts(summary.fallbackCounts())));
     }
     output.printResult(
         summary,
         "Wrote %s letters in %s files to %s. Keep them secret, and use another print shop than the other registrars."
             .formatted(summary.letterCount(), summary.fileCount(), outputDirectory));
     return ExitStatus.SUCCESS;
+  }
+
+  private BitSet selectVoters(IndexRange range, RegistrarDirectory source) throws IOException {
+    BitSet rollIndexes = new BitSet();
+    rollIndexes.set(range.from(), range.to());
+    if (registerIdsFile != null) {
+      rollIndexes.and(
+          registerIdOptions.createList(registerIdsFile).requireVoters(source.getVoters()));
+    }
+    return rollIndexes;
   }
 
   private IndexRange selectRange(int rollSize) {

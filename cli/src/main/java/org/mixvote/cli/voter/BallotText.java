@@ -25,7 +25,13 @@ final class BallotText {
         question.choices().stream()
             .map(choice -> "  " + choice.id() + ": " + choice.text().getText(languageTag) + "\n")
             .collect(Collectors.joining());
-    return question.text().getText(languageTag) + "\n" + choices + "  -: a blank answer\n";
+    String explanation =
+        question.explanation() == null ? "" : question.explanation().getText(languageTag) + "\n";
+    return question.text().getText(languageTag)
+        + "\n"
+        + explanation
+        + choices
+        + "  -: a blank answer\n";
   }
 
   String formatAnswers(List<Question> questions, List<Integer> answers) {

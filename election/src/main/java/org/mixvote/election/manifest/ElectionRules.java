@@ -62,6 +62,17 @@ public record ElectionRules(
     }
   }
 
+  static void requirePresentationSupport(ManifestDocument document) {
+    if (document.formatVersion() < CURRENT_VERSION
+        && (document.presentation() != null
+            || document.questions().stream()
+                .anyMatch(question -> question.explanation() != null))) {
+      throw new MalformedDataException(
+          "format_version is %s, but a helpline, a translation or an explanation needs %s"
+              .formatted(document.formatVersion(), CURRENT_VERSION));
+    }
+  }
+
   static ElectionRules from(ManifestDocument document) {
     Timeouts timeouts = document.timeouts();
     int faultCount = document.replicas().size() / 3;

@@ -18,7 +18,7 @@ import org.mixvote.common.MalformedDataException;
 public record LocalizedText(@JsonValue SortedMap<String, String> translations) {
   private static final String ENGLISH = "en";
   private static final Pattern LANGUAGE_TAG = Pattern.compile("[a-z]{2,3}(-[A-Za-z0-9]{2,8}){0,3}");
-  private static final int MAXIMUM_LANGUAGE_COUNT = 32;
+  static final int MAXIMUM_LANGUAGE_COUNT = 32;
   public static final int MAXIMUM_LENGTH = 4000;
 
   public LocalizedText {
@@ -26,10 +26,7 @@ public record LocalizedText(@JsonValue SortedMap<String, String> translations) {
     SortedMap<String, String> copy = new TreeMap<>();
     translations.forEach(
         (languageTag, text) -> {
-          if (!LANGUAGE_TAG.matcher(languageTag).matches()) {
-            throw new MalformedDataException(
-                "language tag is '" + languageTag + "', expected one such as en or de-CH");
-          }
+          requireLanguageTag(languageTag);
           requireText("the text in language " + languageTag, text, MAXIMUM_LENGTH);
           copy.put(languageTag, text);
         });
@@ -52,9 +49,21 @@ public record LocalizedText(@JsonValue SortedMap<String, String> translations) {
   public String getText(String languageTag) {
     String requestedTag = languageTag.replace('_', '-');
     return findText(requestedTag::equalsIgnoreCase)
-        .or(() -> findText(tag -> getLanguage(tag).equalsIgnoreCase(getLanguage(requestedTag))))
+        .or(() -> findText(tag -> isSameLanguage(tag, requestedTag)))
         .or(() -> findText(tag -> getLanguage(tag).equals(ENGLISH)))
         .orElseGet(() -> translations.sequencedValues().getFirst());
+  }
+
+  /** Tests whether two tags differ at most in their script, region and letter case. */
+  public static boolean isSameLanguage(String languageTag, String otherTag) {
+    return getLanguage(languageTag).equalsIgnoreCase(getLanguage(otherTag));
+  }
+
+  static void requireLanguageTag(String languageTag) {
+    if (!LANGUAGE_TAG.matcher(languageTag).matches()) {
+      throw new MalformedDataException(
+          "language tag is '" + languageTag + "', expected one such as en or de-CH");
+    }
   }
 
   private Optional<String> findText(Predicate<String> matchesTag) {

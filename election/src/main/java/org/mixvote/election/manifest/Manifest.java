@@ -8,6 +8,7 @@ import java.time.OffsetDateTime;
 import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -114,6 +115,10 @@ public final class Manifest {
 
   public List<Question> getQuestions() {
     return List.copyOf(document.questions());
+  }
+
+  public Presentation getPresentation() {
+    return Objects.requireNonNullElse(document.presentation(), Presentation.EMPTY);
   }
 
   public AnswerCodec getAnswerCodec() {

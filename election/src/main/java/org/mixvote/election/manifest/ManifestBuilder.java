@@ -20,6 +20,7 @@ public final class ManifestBuilder {
   private @Nullable OffsetDateTime openingTime;
   private @Nullable OffsetDateTime closingTime;
   private ManifestDocument.@Nullable SignedRoll roll;
+  private @Nullable Presentation presentation;
   private List<Question> questions = List.of();
   private List<Identity> replicas = List.of();
   private List<Identity> mixers = List.of();
@@ -46,6 +47,11 @@ public final class ManifestBuilder {
 
   public ManifestBuilder setQuestions(List<Question> questions) {
     this.questions = List.copyOf(questions);
+    return this;
+  }
+
+  public ManifestBuilder setPresentation(Presentation presentation) {
+    this.presentation = presentation.equals(Presentation.EMPTY) ? null : presentation;
     return this;
   }
 
@@ -143,6 +149,7 @@ public final class ManifestBuilder {
         rehearsal,
         requireSetting("title", title),
         questions,
+        presentation,
         opening,
         requireSetting("closing_time", closingTime),
         revotingAllowed,

@@ -28,6 +28,7 @@ record ManifestDocument(
     boolean rehearsal,
     LocalizedText title,
     List<Question> questions,
+    @Nullable Presentation presentation,
     OffsetDateTime openingTime,
     OffsetDateTime closingTime,
     boolean revotingAllowed,
@@ -60,6 +61,10 @@ record ManifestDocument(
     requireDistinct("question id", questions.stream().map(Question::id));
     requireRange("revote_interval_ms", revoteIntervalMs, 0, MAXIMUM_REVOTE_INTERVAL_MS);
     requireRange("minimum_ballot_count", minimumBallotCount, 1, Roll.MAXIMUM_SIZE);
+    ElectionRules.requirePresentationSupport(this);
+    if (Presentation.EMPTY.equals(presentation)) {
+      throw new MalformedDataException("presentation is empty, expected no such key");
+    }
     validateTimes();
     if (rules != null) {
       rules.validateAgainst(this);

@@ -48,6 +48,51 @@ class ManifestTest {
     assertThat(decoded.getTitle().getText("fr")).startsWith("<b>");
   }
 
+  /** web/test/verifier-manifest.test.ts has the same encoding and cases. */
+  @Test
+  void presentationHasOneEncodingAndNeedsVersion4() {
+    String presentation =
+        "\"presentation\":{\"helpline\":{\"it\":\"0800\"},\"translations\":{\"it\":{\"letter.code\":\"A\",\"page.back\":\"B\"}}},";
+    String version4 =
+        new String(
+            election
+                .createBuilder()
+                .setRuleSettings(TestElection.VERSION_4_RULE_SETTINGS)
+                .build()
+                .toBytes(),
+            UTF_8);
+    String version3 =
+        new String(
+            election
+                .createBuilder()
+                .setRuleSettings(TestElection.VERSION_3_RULE_SETTINGS)
+                .build()
+                .toBytes(),
+            UTF_8);
+    UnaryOperator<String> addPresentation =
+        text -> text.replace("\"opening_time\"", presentation + "\"opening_time\"");
+    UnaryOperator<String> addExplanation =
+        text -> text.replace("\"choices\"", "\"explanation\":{\"it\":\"C\"},\"choices\"");
+    String text = addExplanation.apply(addPresentation.apply(version4));
+
+    Manifest decoded = Manifest.decode(text.getBytes(UTF_8));
+
+    assertThat(decoded.getPresentation().translations().get("it")).containsEntry("page.back", "B");
+    assertThat(decoded.getQuestions().getFirst().explanation())
+        .isEqualTo(LocalizedText.of(Map.of("it", "C")));
+    Map.of(
+            addPresentation.apply(version3), "needs 4",
+            addExplanation.apply(version3), "needs 4",
+            text.replace("letter.code", "page.code"), "not canonical",
+            text.replace("letter.code", "code"), "text key",
+            text.replace("\"B\"", "\" \""), "is blank",
+            text.replace(presentation, "\"presentation\":{\"translations\":{}},"), "is empty")
+        .forEach(
+            (invalidText, expectedCause) ->
+                assertThatThrownBy(() -> Manifest.decode(invalidText.getBytes(UTF_8)))
+                    .hasMessageContaining(expectedCause));
+  }
+
   @Test
   void defaultsAreThoseOfARealElection() {
     assertThat(manifest.isRehearsal()).isFalse();
