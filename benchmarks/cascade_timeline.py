@@ -4,6 +4,7 @@
 Times come from several machines, whose clocks must agree.
 """
 import argparse
+import gzip
 import json
 import re
 import statistics
@@ -16,6 +17,7 @@ STEP_LINE = re.compile(r"\bstep (\{.*\})\s*$")
 COLORS = {
     "compute_output": "#e69f00",
     "shuffle": "#d55e00",
+    "prove_shuffle": "#f0c020",
     "receive_output": "#56b4e9",
     "batch_input": "#cc79a7",
     "sum_reply": "#0072b2",
@@ -23,7 +25,7 @@ COLORS = {
     "decrypt": "#009e73",
     "other": "#999999",
 }
-LANE_INDEXES = {"compute_output": 0, "shuffle": 0, "receive_output": 1}
+LANE_INDEXES = {"compute_output": 0, "prove_shuffle": 0, "shuffle": 0, "receive_output": 1}
 
 
 @dataclass(frozen=True)
@@ -35,14 +37,16 @@ class Step:
     subject: str
     start: float
     end: float
+    phases_ms: dict[str, int]
 
 
 def read_steps(paths):
-    """Returns the steps in `paths`, which are log files or directories with *.log files."""
+    """Returns the steps in `paths`, which are log files or directories with *.log and *.log.gz files."""
     steps = []
     for path in paths:
-        for log_file in sorted(path.rglob("*.log")) if path.is_dir() else [path]:
-            with log_file.open(encoding="utf-8", errors="replace") as lines:
+        for log_file in sorted([*path.rglob("*.log"), *path.rglob("*.log.gz")]) if path.is_dir() else [path]:
+            open_file = gzip.open if log_file.suffix == ".gz" else open
+            with open_file(log_file, "rt", encoding="utf-8", errors="replace") as lines:
                 steps += [parse_step(match[1]) for match in map(STEP_LINE.search, lines) if match]
     return steps
 
@@ -51,7 +55,9 @@ def parse_step(text):
     record = json.loads(text)
     start_ms = record["start_time_ms"]
     end_ms = start_ms + record["duration_ms"]
-    return Step(record["step"], record["trustee"], record["subject"], start_ms / 1000, end_ms / 1000)
+    return Step(
+        record["step"], record["trustee"], record["subject"], start_ms / 1000, end_ms / 1000, record["phases_ms"]
+    )
 
 
 def select_steps(steps, name, subject=None):
@@ -96,7 +102,7 @@ def draw_timeline(steps, close_time):
     bottom = top + row_height * len(trustees)
     parts = ['<rect width="100%" height="100%" fill="white"/>']
     for index, (name, color) in enumerate(COLORS.items()):
-        parts.append(f'<text x="{left + 115 * index}" y="16" fill="{color}">■ {name}</text>')
+        parts.append(f'<text x="{left + 104 * index}" y="16" fill="{color}">■ {name}</text>')
     for second in range(0, int(duration) + 1, max(1, round(duration / 12))):
         x = left + round(width * second / duration)
         parts.append(f'<path d="M{x} {top}V{bottom}" stroke="#ddd"/>')
@@ -122,9 +128,9 @@ def main():
     arguments = parser.parse_args()
     try:
         steps = read_steps(arguments.paths)
-        first_steps = select_steps(steps, "ready")
+        first_steps = select_steps(steps, "ready") + select_steps(steps, "load_input")
         if not first_steps:
-            sys.exit("error: the logs have no ready step, so no cascade started")
+            sys.exit("error: the logs have no ready or load_input step, so no cascade started")
         close_time = min(step.start for step in first_steps)
         steps = [step for step in steps if step.start >= close_time]
         print_table(steps, close_time)

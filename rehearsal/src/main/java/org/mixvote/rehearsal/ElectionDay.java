@@ -78,6 +78,7 @@ public final class ElectionDay implements AutoCloseable {
   private final BoardMonitor monitor;
   private final PollControl polls;
   private final AtomicInteger invalidBallotCount = new AtomicInteger();
+  private boolean writesArchive = true;
 
   /** Creates the clients; any step fails once nothing has changed for {@code stallTimeout}. */
   public ElectionDay(
@@ -164,7 +165,7 @@ public final class ElectionDay implements AutoCloseable {
                 invalidBallotCount.get(),
                 results,
                 receipts,
-                auditArchive())
+                auditBoard())
             .buildReport(precomputationMs, closeToTallyMs);
       } finally {
         lateRows.cancel(/* mayInterruptIfRunning= */ true);
@@ -182,6 +183,11 @@ public final class ElectionDay implements AutoCloseable {
     invalidBallotCount.incrementAndGet();
   }
 
+  /** Makes the audit read the replicas, so that the board need not fit this machine's disk. */
+  public void disableArchive() {
+    writesArchive = false;
+  }
+
   public VoterClient getClient() {
     return client;
   }
@@ -194,7 +200,7 @@ public final class ElectionDay implements AutoCloseable {
     polls.closePolls();
     progress.reportStep("polls closed");
     polls.awaitOutcome();
-    return auditArchive();
+    return auditBoard();
   }
 
   @Override
@@ -234,7 +240,11 @@ public final class ElectionDay implements AutoCloseable {
     return PrebuiltBallots.buildBallots(plan, deployment.getElection(), context, directory.root());
   }
 
-  private AuditReport auditArchive() throws IOException {
+  private AuditReport auditBoard() throws IOException {
+    if (!writesArchive) {
+      progress.reportStep("auditing the replicas' board");
+      return Audit.auditBoard(board.getSource(), manifest.getElectionId(), progress::reportCount);
+    }
     progress.reportStep("archiving the board");
     ArchiveWriter.writeArchive(
         board.getSource(), manifest.getElectionId(), directory.getArchiveDirectory());

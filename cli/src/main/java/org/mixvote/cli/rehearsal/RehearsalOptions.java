@@ -58,6 +58,11 @@ final class RehearsalOptions {
 
   @Mixin ShuffleOptions shuffle;
 
+  @Option(
+      names = "--no-archive",
+      description = "With --addresses: audit the replicas directly, and write no archive.")
+  boolean omitsArchive;
+
   @Mixin OutputOptions output;
 
   void validateOptions() {
@@ -67,6 +72,10 @@ final class RehearsalOptions {
     if (replicaCount % 3 != 1) {
       throw new UsageException(
           "--replicas is " + replicaCount + ", expected 3f + 1, such as 4 or 7");
+    }
+    if (omitsArchive && addressesFile == null) {
+      throw new UsageException(
+          "--no-archive needs --addresses, because local nodes stop at the end");
     }
     if (stallTimeoutSeconds != null) {
       UsageException.requireRange("--stall-timeout", stallTimeoutSeconds, 1, Integer.MAX_VALUE);
@@ -130,6 +139,9 @@ final class RehearsalOptions {
       Progress progress)
       throws IOException, InterruptedException {
     try (ElectionDay day = new ElectionDay(deployment, directory, stallTimeout, progress)) {
+      if (omitsArchive) {
+        day.disableArchive();
+      }
       return day.runWorkload(workload, _ -> {});
     }
   }
@@ -163,7 +175,7 @@ final class RehearsalOptions {
         progress);
   }
 
-  private static String formatReport(RehearsalReport report, ClusterDirectory directory) {
+  private String formatReport(RehearsalReport report, ClusterDirectory directory) {
     return """
         %s
         Outcome:         %s, %s ballots counted (%s invalid)
@@ -176,7 +188,7 @@ final class RehearsalOptions {
         Close-to-tally:  %s ms
 
         To repeat the audit:
-          %s audit '%s' --election-id %s
+          %s audit %s'%s' --election-id %s
         """
         .formatted(
             TallyText.formatTally(report.tally()),
@@ -198,7 +210,10 @@ final class RehearsalOptions {
             report.precomputationMs(),
             report.closeToTallyMs(),
             System.getProperty("mixvote.command", "mixvote"),
-            directory.getArchiveDirectory().toString().replace("'", "'\\''"),
+            omitsArchive ? "--addresses " : "",
+            (omitsArchive ? directory.getAddressesFile() : directory.getArchiveDirectory())
+                .toString()
+                .replace("'", "'\\''"),
             report.electionId());
   }
 }

@@ -7,9 +7,11 @@ import com.fasterxml.jackson.databind.json.JsonMapper;
 import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.io.BufferedOutputStream;
+import java.io.EOFException;
 import java.io.IOException;
 import java.io.OutputStream;
-import java.io.RandomAccessFile;
+import java.nio.ByteBuffer;
+import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Collection;
@@ -32,7 +34,7 @@ public final class History implements AutoCloseable {
   private final Hash electionId;
   private final Workload workload;
   private final OutputStream output;
-  private final RandomAccessFile input;
+  private final FileChannel input;
   private final long[] receiptOffsets;
   private final int[] receiptByteCounts;
   private volatile long startNanos;
@@ -43,7 +45,7 @@ public final class History implements AutoCloseable {
     receiptOffsets = new long[workload.getRowCount()];
     receiptByteCounts = new int[workload.getRowCount()];
     output = new BufferedOutputStream(Files.newOutputStream(file, CREATE_NEW), 1 << 16);
-    input = new RandomAccessFile(file.toFile(), "r");
+    input = FileChannel.open(file);
     this.electionId = electionId;
   }
 
@@ -134,12 +136,21 @@ public final class History implements AutoCloseable {
     }
   }
 
-  private synchronized byte[] readReceiptLine(int rowIndex) throws IOException {
-    output.flush();
-    byte[] line = new byte[receiptByteCounts[rowIndex]];
-    input.seek(receiptOffsets[rowIndex]);
-    input.readFully(line);
-    return line;
+  /** Reads outside the lock, because a history larger than the page cache needs parallel reads. */
+  private byte[] readReceiptLine(int rowIndex) throws IOException {
+    ByteBuffer line;
+    long offset;
+    synchronized (this) {
+      output.flush();
+      line = ByteBuffer.allocate(receiptByteCounts[rowIndex]);
+      offset = receiptOffsets[rowIndex];
+    }
+    while (line.hasRemaining()) {
+      if (input.read(line, offset + line.position()) < 0) {
+        throw new EOFException("the history ends within the receipt of row " + rowIndex);
+      }
+    }
+    return line.array();
   }
 
   private ObjectNode createEvent(String name, long timeMicros) {

@@ -25,6 +25,7 @@ import org.mixvote.crypto.ballot.BallotBatchBuilder;
 import org.mixvote.crypto.ballot.BallotContext;
 import org.mixvote.crypto.credential.CredentialKey;
 import org.mixvote.election.entry.BallotEntry;
+import org.mixvote.math.Parallelism;
 import org.mixvote.math.Point;
 import org.mixvote.rehearsal.setup.RehearsalElection;
 
@@ -51,15 +52,13 @@ public final class PrebuiltBallots {
       RowPlan plan, RehearsalElection election, BallotContext context, Path temporaryDirectory)
       throws IOException {
     PrebuiltBallots ballots = new PrebuiltBallots(plan, temporaryDirectory);
-    // A revote names the hash of the ballot it replaces, so a batch holds one chain depth only.
+    // A revote names the hash of the ballot it replaces, so chain depths are built in order.
     int[] depths = computeChainDepths(plan);
     int[] rows = RowPlan.sortRows(plan.streamCastRows(), row -> depths[row]);
     int start = 0;
     for (int end = 1; end <= rows.length; end++) {
-      if (end == rows.length
-          || end - start == BATCH_SIZE
-          || depths[rows[end]] != depths[rows[start]]) {
-        ballots.buildBatch(Arrays.copyOfRange(rows, start, end), election, context);
+      if (end == rows.length || depths[rows[end]] != depths[rows[start]]) {
+        ballots.buildBatches(Arrays.copyOfRange(rows, start, end), election, context);
         start = end;
       }
     }
@@ -76,6 +75,17 @@ public final class PrebuiltBallots {
         .filter(row -> plan.getReplacedRow(row) != RowPlan.NO_ROW)
         .forEach(row -> depths[row] = depths[plan.getReplacedRow(row)] + 1);
     return depths;
+  }
+
+  /** Runs the batches in parallel, because the encoding and hashing within one are serial. */
+  private void buildBatches(int[] rows, RehearsalElection election, BallotContext context) {
+    Parallelism.forEachIndex(
+        Math.ceilDiv(rows.length, BATCH_SIZE),
+        index -> {
+          int start = index * BATCH_SIZE;
+          int end = Math.min(rows.length, start + BATCH_SIZE);
+          buildBatch(Arrays.copyOfRange(rows, start, end), election, context);
+        });
   }
 
   private void buildBatch(int[] rows, RehearsalElection election, BallotContext context) {
