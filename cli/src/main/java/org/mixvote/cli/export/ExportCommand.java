@@ -6,5 +6,9 @@ import picocli.CommandLine.Command;
 @Command(
     name = "export",
     description = "Export the result, or the shuffles for another verifier.",
-    subcommands = {ExportResultCommand.class, ExportVerificatumCommand.class})
+    subcommands = {
+      ExportResultCommand.class,
+      ExportVerificatumCommand.class,
+      ExportOwnShuffleCommand.class
+    })
 public final class ExportCommand {}

@@ -1,5 +1,6 @@
 package org.mixvote.crypto.bayergroth;
 
+import java.util.Arrays;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.BiConsumer;
 import org.mixvote.common.Hash;
@@ -10,6 +11,7 @@ import org.mixvote.crypto.elgamal.ListHandle.Component;
 import org.mixvote.crypto.records.IndexRange;
 import org.mixvote.crypto.records.RecordSource;
 import org.mixvote.crypto.secret.SecretSeed;
+import org.mixvote.crypto.shuffle.ShuffleWitness;
 import org.mixvote.math.Parallelism;
 import org.mixvote.math.PointArray;
 
@@ -110,6 +112,19 @@ public final class Shuffler {
           isComplete = true;
           return output;
         });
+  }
+
+  /**
+   * Returns the secrets behind {@link #prepare} with the same arguments, for another zero-knowledge
+   * proof of its output. Whoever learns them can undo the shuffle.
+   */
+  public static ShuffleWitness deriveWitness(
+      CascadeParameters parameters, SecretSeed seed, Hash author, Hash inputId) {
+    Witness witness =
+        Witness.derive(parameters.dimensions(), seed, parameters.computeContext(author, inputId));
+    int ballotCount = parameters.dimensions().getBallotCount();
+    return new ShuffleWitness(
+        Arrays.copyOf(witness.permutation(), ballotCount), witness.factors().slice(0, ballotCount));
   }
 
   BlockSums createBlockSums(Masks masks) {

@@ -22,7 +22,11 @@ final class CommitmentOpening {
   }
 
   static CommitmentOpening derive(SecretSeed seed, PointArray h) {
-    int[] permutation = BulkSecrets.derivePermutation(seed, "permutation", h.size());
+    return commitTo(BulkSecrets.derivePermutation(seed, "permutation", h.size()), seed, h);
+  }
+
+  /** Commits to {@code permutation} with randomness from {@code seed}. */
+  static CommitmentOpening commitTo(int[] permutation, SecretSeed seed, PointArray h) {
     ScalarArray r = BulkSecrets.deriveScalars(seed, "commitment-randomness", h.size());
     PointArray blindedGenerators = h.copy();
     FixedBaseTable.forGenerator(GENERATOR_MULTIPLICATIONS_PER_ENTRY * h.size())

@@ -35,17 +35,24 @@ public final class ShuffleFactors {
   private final CiphertextList encryptedIdentities;
   private final SegmentedProductSum nonceSum;
 
-  ShuffleFactors(SecretSeed parent, PointArray h, Point electionKey, int generation) {
-    byte[] generationBytes = new ByteWriter().writeUint32(generation).toBytes();
-    SecretSeed secrets = parent.deriveSeed("generation", electionKey.toBytes(), generationBytes);
+  /** Takes the randomness {@code s} as given, and derives the nonces from {@code secrets}. */
+  ShuffleFactors(
+      SecretSeed secrets, PointArray h, Point electionKey, int generation, ScalarArray s) {
     this.electionKey = electionKey;
     this.generation = generation;
     this.alpha = secrets.deriveScalar("ccpos-alpha");
     this.beta = secrets.deriveScalar("ccpos-beta");
     this.epsilon = BulkSecrets.deriveScalars(secrets, "ccpos-epsilon", h.size());
-    this.s = BulkSecrets.deriveScalars(secrets, "reencryption-randomness", h.size());
+    this.s = s;
     this.encryptedIdentities = CiphertextList.encryptIdentities(electionKey, s);
     this.nonceSum = new SegmentedProductSum(h, epsilon, SEGMENT_SIZE);
+  }
+
+  static ShuffleFactors derive(SecretSeed parent, PointArray h, Point electionKey, int generation) {
+    byte[] generationBytes = new ByteWriter().writeUint32(generation).toBytes();
+    SecretSeed secrets = parent.deriveSeed("generation", electionKey.toBytes(), generationBytes);
+    ScalarArray s = BulkSecrets.deriveScalars(secrets, "reencryption-randomness", h.size());
+    return new ShuffleFactors(secrets, h, electionKey, generation, s);
   }
 
   public Point getElectionKey() {

@@ -38,7 +38,7 @@ public final class ShuffleProver {
 
   /** Does the work of a shuffle that needs neither the input nor its size. */
   public ShuffleFactors precomputeFactors(Point electionKey, int generation) {
-    return new ShuffleFactors(secrets, session.getGenerators(), electionKey, generation);
+    return ShuffleFactors.derive(secrets, session.getGenerators(), electionKey, generation);
   }
 
   /**

@@ -11,6 +11,7 @@ import org.mixvote.crypto.records.RecordCodec;
 import org.mixvote.crypto.verificatum.ByteTreeWriter;
 import org.mixvote.crypto.verificatum.OracleInput;
 import org.mixvote.crypto.verificatum.ProtocolParameters;
+import org.mixvote.math.Point;
 
 /** Converts a shuffle into the one-party proof directory that Verificatum's {@code vmnv} checks. */
 public final class VerificatumWriter {
@@ -20,6 +21,25 @@ public final class VerificatumWriter {
   public static void writeDirectory(
       Path directory, ProtocolParameters parameters, ShuffleTranscript transcript)
       throws IOException {
+    CiphertextList output = CiphertextList.decode(transcript.shuffle().output());
+    writeStatement(directory, parameters, transcript.publicKey(), transcript.input(), output);
+    Path proofs = directory.resolve("nizkp/proofs");
+    int capacity = transcript.commitment().commitment().getRecordCount();
+    Files.writeString(proofs.resolve("maxciph"), Integer.toString(capacity));
+    KeepList keepList = KeepList.decode(transcript.keepList(), capacity, transcript.input().size());
+    writeTree(proofs, "KeepList01", keepList::writeTree);
+    writeCommitment(proofs, transcript.commitment(), capacity);
+    writeShuffleProof(proofs, transcript.shuffle());
+  }
+
+  /** Writes the files of {@link #writeDirectory} that do not depend on the proofs. */
+  public static void writeStatement(
+      Path directory,
+      ProtocolParameters parameters,
+      Point publicKey,
+      CiphertextList input,
+      CiphertextList output)
+      throws IOException {
     Path root = directory.resolve("nizkp");
     Path proofs = Files.createDirectories(root.resolve("proofs"));
     Files.writeString(directory.resolve("protInfo.xml"), formatProtocolInfo(parameters));
@@ -28,19 +48,9 @@ public final class VerificatumWriter {
     Files.writeString(root.resolve("auxsid"), parameters.auxiliarySessionId());
     Files.writeString(root.resolve("width"), "1");
     Files.writeString(proofs.resolve("activethreshold"), "1");
-    writeTree(root, "FullPublicKey", writer -> writer.writePublicKey(transcript.publicKey()));
-    writeTree(root, "Ciphertexts", writer -> writer.writeCiphertexts(transcript.input()));
-    writeTree(
-        root,
-        "ShuffledCiphertexts",
-        writer -> writer.writeCiphertexts(CiphertextList.decode(transcript.shuffle().output())));
-
-    int capacity = transcript.commitment().commitment().getRecordCount();
-    Files.writeString(proofs.resolve("maxciph"), Integer.toString(capacity));
-    KeepList keepList = KeepList.decode(transcript.keepList(), capacity, transcript.input().size());
-    writeTree(proofs, "KeepList01", keepList::writeTree);
-    writeCommitment(proofs, transcript.commitment(), capacity);
-    writeShuffleProof(proofs, transcript.shuffle());
+    writeTree(root, "FullPublicKey", writer -> writer.writePublicKey(publicKey));
+    writeTree(root, "Ciphertexts", writer -> writer.writeCiphertexts(input));
+    writeTree(root, "ShuffledCiphertexts", writer -> writer.writeCiphertexts(output));
   }
 
   private static void writeCommitment(Path proofs, ProvenCommitment commitment, int capacity)

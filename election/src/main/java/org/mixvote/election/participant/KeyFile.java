@@ -9,6 +9,7 @@ import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 import org.mixvote.common.ByteWriter;
 import org.mixvote.common.DurableFiles;
+import org.mixvote.common.Hash;
 import org.mixvote.common.MalformedDataException;
 import org.mixvote.crypto.secret.SecretSeed;
 import org.mixvote.election.json.DocumentFiles;
@@ -131,6 +132,11 @@ public final class KeyFile {
 
   public SecretSeed getSeed() {
     return seed;
+  }
+
+  /** Returns the seed of a trustee's deal and shuffles in the log that has this first entry. */
+  public SecretSeed deriveTrusteeSeed(Hash electionId, Hash firstEntryHash) {
+    return getSeed().deriveSeed("trustee", electionId.toBytes(), firstEntryHash.toBytes());
   }
 
   public SigningKey getSigningKey() {

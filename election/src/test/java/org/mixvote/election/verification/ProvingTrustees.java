@@ -20,6 +20,7 @@ import org.mixvote.crypto.dkg.ShareRecipient;
 import org.mixvote.crypto.elgamal.CiphertextList;
 import org.mixvote.crypto.records.RecordCodec;
 import org.mixvote.crypto.records.RecordSource;
+import org.mixvote.crypto.secret.SecretSeed;
 import org.mixvote.crypto.shuffle.ProvenCommitment;
 import org.mixvote.crypto.shuffle.ProvenShuffle;
 import org.mixvote.crypto.shuffle.ShuffleFactors;
@@ -57,6 +58,7 @@ public final class ProvingTrustees implements BlobReader {
   private final Manifest manifest;
   private final CascadeVerifier verifier;
   private final Map<BlobReference, Blob> blobs = new ConcurrentHashMap<>();
+  private Optional<SecretSeed> shuffleSeed = Optional.empty();
 
   public ProvingTrustees(TestElection election, ElectionDriver driver) {
     this.election = election;
@@ -138,7 +140,7 @@ public final class ProvingTrustees implements BlobReader {
     StepProver prover =
         Shuffler.prepare(
                 parameters,
-                election.getKey(lease.holder()).getSeed(),
+                shuffleSeed.orElseGet(() -> deriveSeed(lease.holder())),
                 AuthorContexts.computeContext(manifest, lease.holder()),
                 lease.inputHash())
             .prepareProver(salt);
@@ -149,6 +151,17 @@ public final class ProvingTrustees implements BlobReader {
         output,
         storeRecords(prover.prove(output.reference().id())),
         new InlineProof.BayerGroth(salt));
+  }
+
+  private SecretSeed deriveSeed(TrusteeId author) {
+    return election
+        .getKey(author)
+        .deriveTrusteeSeed(manifest.getElectionId(), election.getFirstEntryHash());
+  }
+
+  /** Makes Bayer-Groth shuffles derive from {@code seed} instead of their authors' keys. */
+  public void setShuffleSeed(SecretSeed seed) {
+    shuffleSeed = Optional.of(seed);
   }
 
   public void decideShuffle(ShuffleMessage message, boolean isAccepted) {

@@ -51,9 +51,7 @@ public final class SeededProver implements TrusteeProver {
     TrusteeId self = manifest.requireTrustee(key);
     parameters = manifest.getDkgParameters(self.role());
     memberIndex = self.index();
-    seed =
-        key.getSeed()
-            .deriveSeed("trustee", manifest.getElectionId().toBytes(), firstEntryHash.toBytes());
+    seed = key.deriveTrusteeSeed(manifest.getElectionId(), firstEntryHash);
     shareRecipient = new ShareRecipient(parameters, memberIndex, key.getDecryptionKey());
     authorContext = AuthorContexts.computeContext(manifest, self);
     committedProver =
