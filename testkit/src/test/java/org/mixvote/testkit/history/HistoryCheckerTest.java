@@ -8,17 +8,13 @@ import static org.mixvote.testkit.history.RecordedRuns.RETRY_ROW;
 import static org.mixvote.testkit.history.RecordedRuns.REVOTE_ROW;
 
 import com.fasterxml.jackson.databind.node.ObjectNode;
-import java.io.DataOutputStream;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.StandardOpenOption;
-import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
 import java.util.Locale;
-import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.BeforeEach;
@@ -31,7 +27,6 @@ import org.mixvote.common.Directories;
 import org.mixvote.testkit.history.format.Archive;
 import org.mixvote.testkit.history.format.Bytes;
 import org.mixvote.testkit.history.format.Entry;
-import org.mixvote.testkit.history.format.EventFile;
 import org.mixvote.testkit.history.format.Fields;
 import org.mixvote.testkit.history.format.Trustee;
 
@@ -39,13 +34,18 @@ import org.mixvote.testkit.history.format.Trustee;
 class HistoryCheckerTest {
   private static final Trustee CHEATER = new Trustee(Trustee.MIXER, 0);
   private static final Trustee HONEST_MIXER = new Trustee(Trustee.MIXER, 1);
-  private static final String SENDS = HONEST_MIXER + "/sent.jsonl";
   private static final String CHECKPOINTS = "checkpoints.jsonl";
   private static final String OTHER_HASH = "ab".repeat(32);
   private static final int VERDICT_OFFSET = 41;
 
   @TempDir static Path recording;
-  @TempDir Path directory;
+  private final Path directory;
+  private final RunEditor run;
+
+  HistoryCheckerTest(@TempDir Path directory) {
+    this.directory = directory;
+    run = new RunEditor(directory);
+  }
 
   @BeforeAll
   static void recordRun() throws Exception {
@@ -71,20 +71,27 @@ class HistoryCheckerTest {
 
   @Test
   void refusesAHistoryOfAnotherFormatVersion() throws IOException {
-    editRow("start", 0, event -> event.put("format_version", 2));
+    run.editRow("start", 0, event -> event.put("format_version", 2));
     assertThat(HistoryChecker.findViolations(directory))
         .anyMatch(violation -> violation.message().contains("format_version is 2"));
   }
 
   @Test
-  void reportsAShuffleWhoseCommitmentLacksProofOfAuthorship() throws IOException {
-    editLog(
-        log ->
-            log.stream()
-                .filter(entry -> entry.getType() == Entry.COMMITMENT)
-                .forEach(HistoryCheckerTest::flipLastBitOfBody));
+  void acceptsASecondProofOfOneInputButNoneBeforeItsLease() throws IOException {
+    run.appendSend("shuffle_reply", event -> event.put("blob_id", OTHER_HASH));
+    assertThat(run.listFailedChecks()).isEmpty();
+
+    run.appendSend("shuffle_reply", event -> event.put("log_size", 1));
+    assertThat(run.listFailedChecks()).containsExactly("shuffle_sent_before_lease");
+  }
+
+  @Test
+  void namesTheEquationThatAnAcceptedShuffleFails() throws IOException {
+    invertShuffleVerdicts(CHEATER);
     assertThat(HistoryChecker.findViolations(directory))
-        .anyMatch(violation -> violation.message().contains("commitment.authorship"));
+        .anyMatch(
+            violation ->
+                violation.message().matches(".*by mixer-0 \\((zero\\.left|list\\.sum)\\).*"));
   }
 
   @ParameterizedTest
@@ -97,7 +104,7 @@ class HistoryCheckerTest {
         "invalid_proof"
       })
   void reportsARefusalWithAFalseCode(String code) throws IOException {
-    editRow("refused", LATE_ROW, event -> event.put("code", code));
+    run.editRow("refused", LATE_ROW, event -> event.put("code", code));
     assertThat(HistoryChecker.findViolations(directory))
         .extracting(Violation::check)
         .containsExactly("refusal_unjustified", "refusal_unsigned");
@@ -159,29 +166,31 @@ class HistoryCheckerTest {
   void reportsViolation(Check check) throws IOException {
     switch (check) {
       case RECEIPT_INVALID ->
-          editRow("saved", 3, event -> replaceText(event, "receipt", "(index .*\n).*\n", "$1"));
-      case SAVED_BALLOT_LOST -> editLog(log -> log.remove(findEntry(log, Entry.BALLOT)));
-      case BALLOT_NOT_SENT -> editRow("send", 3, event -> event.put("event", "other"));
+          run.editRow("saved", 3, event -> replaceText(event, "receipt", "(index .*\n).*\n", "$1"));
+      case SAVED_BALLOT_LOST -> run.editLog(log -> log.remove(findEntry(log, Entry.BALLOT)));
+      case BALLOT_NOT_SENT -> run.editRow("send", 3, event -> event.put("event", "other"));
       case BALLOT_CREDENTIAL -> flipBit(Entry.BALLOT, 10);
       case BALLOT_SIGNATURE -> flipBit(Entry.BALLOT, 266);
       case BALLOT_PROOF -> flipBit(Entry.BALLOT, 201);
-      case DEAL_INVALID -> editLog(log -> flipLastBitOfBody(findEntry(log, Entry.DEAL)));
+      case DEAL_INVALID ->
+          run.editLog(log -> RunEditor.flipLastBitOfBody(findEntry(log, Entry.DEAL)));
       case RESCHEDULE_UNAUTHORIZED, RESCHEDULE_INVALID -> flipBit(Entry.RESCHEDULE, 5);
       case HONEST_TRUSTEE_ACCUSED -> // Replica 0 accuses mixer 1.
-          editLog(
+          run.editLog(
               log ->
                   log.add(
                       new Entry(
                           log.size(), Arrays.copyOf(Bytes.fromHex("2b01010000000001"), 200))));
       case BALLOT_REPLACEMENT -> flipBit(Entry.BALLOT, 40);
-      case BALLOT_ORDER -> editRow("send", REVOTE_ROW, event -> event.put("row", -1));
+      case BALLOT_ORDER -> run.editRow("send", REVOTE_ROW, event -> event.put("row", -1));
       case TALLY_DIFFERS_FROM_VOTES ->
-          editRow("send", REVOTE_ROW, event -> event.putArray("answers").add(1));
+          run.editRow("send", REVOTE_ROW, event -> event.putArray("answers").add(1));
       case CHECKPOINT_UNCERTIFIED ->
-          editEvents(CHECKPOINTS, event -> replaceText(event, "note", "replica/0", "replica/1"));
+          run.editEvents(
+              CHECKPOINTS, event -> replaceText(event, "note", "replica/0", "replica/1"));
       case CHECKPOINT_FORK -> flipBit(Entry.TICK, 8);
       case LOG_TRUNCATED ->
-          editEvents(CHECKPOINTS, event -> replaceText(event, "note", "\n", "\n1000"));
+          run.editEvents(CHECKPOINTS, event -> replaceText(event, "note", "\n", "\n1000"));
       case REPLICA_STALE -> {
         Path file = directory.resolve(CHECKPOINTS);
         Files.write(file, Files.readAllLines(file).reversed());
@@ -191,19 +200,20 @@ class HistoryCheckerTest {
       case INVALID_SHUFFLE_ACCEPTED -> invertShuffleVerdicts(CHEATER);
       case VALID_SHUFFLE_REJECTED, HONEST_TRUSTEE_EXCLUDED -> invertShuffleVerdicts(HONEST_MIXER);
       case RETRY_NOT_IDEMPOTENT ->
-          editRow(
+          run.editRow(
               "saved", RETRY_ROW, event -> replaceText(event, "receipt", "index .*", "index 0"));
-      case REFUSED_BALLOT_LOGGED -> editRow("saved", 3, event -> event.put("event", "refused"));
+      case REFUSED_BALLOT_LOGGED -> run.editRow("saved", 3, event -> event.put("event", "refused"));
       case BALLOT_OUTSIDE_POLLS, BALLOT_COPIED, ENTRY_DUPLICATED ->
-          editLog(log -> log.add(findEntry(log, Entry.BALLOT)));
+          run.editLog(log -> log.add(findEntry(log, Entry.BALLOT)));
       case REFUSAL_UNJUSTIFIED ->
-          editRow("close_requested", 0, event -> event.put("event", "other"));
-      case REFUSAL_UNSIGNED -> editRow("refused", LATE_ROW, event -> event.putArray("statements"));
-      case CAST_UNRESOLVED -> editRow("saved", 3, event -> event.put("event", "unconfirmed"));
+          run.editRow("close_requested", 0, event -> event.put("event", "other"));
+      case REFUSAL_UNSIGNED ->
+          run.editRow("refused", LATE_ROW, event -> event.putArray("statements"));
+      case CAST_UNRESOLVED -> run.editRow("saved", 3, event -> event.put("event", "unconfirmed"));
       case REVOTE_RATE_EXCEEDED -> logRevoteBurst(21);
-      case TICK_ORDER -> editLog(log -> log.add(findEntry(log, Entry.TICK)));
+      case TICK_ORDER -> run.editLog(log -> log.add(findEntry(log, Entry.TICK)));
       case HONEST_VERDICT_OVERRULED ->
-          editLog(
+          run.editLog(
               log -> {
                 byte[] verdict = findEntry(log, Entry.VERDICT).bytes().clone();
                 verdict[VERDICT_OFFSET] ^= 1;
@@ -216,21 +226,21 @@ class HistoryCheckerTest {
             findEntry(archive.entries, Entry.PLAINTEXTS).openBody().skipBytes(34).readHash();
         Files.delete(directory.resolve("archive/blob/" + blobId + "/0"));
       }
-      case OUTCOME_MISSING -> editLog(log -> log.remove(findEntry(log, Entry.RESULT)));
+      case OUTCOME_MISSING -> run.editLog(log -> log.remove(findEntry(log, Entry.RESULT)));
       case TALLY_DIFFERS_FROM_PLAINTEXTS -> flipBit(Entry.RESULT, 57);
       case DECRYPTION_BEFORE_SEAL ->
-          appendSend("decryption_share", event -> event.put("log_size", 1));
+          run.appendSend("decryption_share", event -> event.put("log_size", 1));
       case DECRYPTION_BEFORE_VERIFICATION ->
-          appendSend(
+          run.appendSend(
               "decryption_share",
               event -> event.withArrayProperty("valid_shuffle_markers").remove(0));
       case DECRYPTION_OF_OTHER_LIST ->
-          appendSend("decryption_share", event -> event.put("input_hash", OTHER_HASH));
+          run.appendSend("decryption_share", event -> event.put("input_hash", OTHER_HASH));
       case SHUFFLE_SENT_BEFORE_LEASE ->
-          appendSend("shuffle_output", event -> event.put("log_size", 1));
+          run.appendSend("shuffle_output", event -> event.put("log_size", 1));
       case SECOND_SHUFFLE ->
-          appendSend("shuffle_output", event -> event.put("blob_id", OTHER_HASH));
-      case SEND_UNRECORDED -> Files.delete(directory.resolve(SENDS));
+          run.appendSend("shuffle_output", event -> event.put("blob_id", OTHER_HASH));
+      case SEND_UNRECORDED -> Files.delete(directory.resolve(RunEditor.SENDS));
       case COMPLAINT_UNPROVEN,
           REISSUE_UNAUTHORIZED,
           REISSUE_INVALID,
@@ -268,17 +278,13 @@ class HistoryCheckerTest {
     return log.stream().filter(entry -> entry.getType() == type).findFirst().orElseThrow();
   }
 
-  private static void flipLastBitOfBody(Entry entry) {
-    entry.bytes()[entry.bytes().length - Entry.TRAILER_SIZE - 1] ^= 1;
-  }
-
   private void flipBit(int entryType, int offset) throws IOException {
-    editLog(log -> findEntry(log, entryType).bytes()[offset] ^= 1);
+    run.editLog(log -> findEntry(log, entryType).bytes()[offset] ^= 1);
   }
 
   /** Repeats voter 0's revote at one board time, under a manifest that limits the rate. */
   private void logRevoteBurst(int revoteCount) throws IOException {
-    editLog(
+    run.editLog(
         log -> {
           Entry revote =
               log.reversed().stream()
@@ -289,11 +295,11 @@ class HistoryCheckerTest {
                   .orElseThrow();
           log.addAll(revote.index(), Collections.nCopies(revoteCount - 1, revote));
         });
-    editEvents("archive/manifest.json", manifest -> manifest.put("revote_interval_ms", 10_000));
+    run.editEvents("archive/manifest.json", manifest -> manifest.put("revote_interval_ms", 10_000));
   }
 
   private void invertShuffleVerdicts(Trustee subject) throws IOException {
-    editLog(
+    run.editLog(
         log -> {
           for (Entry entry : log) {
             Fields body = entry.openBody();
@@ -304,59 +310,6 @@ class HistoryCheckerTest {
             }
           }
         });
-  }
-
-  private void editLog(Consumer<List<Entry>> editor) throws IOException {
-    Archive archive = new Archive(directory.resolve("archive"));
-    editor.accept(archive.entries);
-    int size = archive.entries.size();
-    for (int start = 0; start < size; start += 256) {
-      List<Entry> bundle = archive.entries.subList(start, Math.min(size, start + 256));
-      Path file = archive.getBundleFile(start, bundle.size());
-      Files.createDirectories(file.getParent());
-      try (var output = new DataOutputStream(Files.newOutputStream(file))) {
-        for (Entry entry : bundle) {
-          output.writeShort(entry.bytes().length);
-          output.write(entry.bytes());
-        }
-      }
-    }
-    Files.writeString(
-        directory.resolve("archive/checkpoint"),
-        archive.checkpointNote.replaceFirst("\n\\d+\n", "\n" + size + "\n"));
-  }
-
-  private void appendSend(String purpose, Consumer<ObjectNode> editor) throws IOException {
-    List<ObjectNode> events = readEvents(SENDS);
-    ObjectNode copy =
-        events.stream()
-            .filter(event -> event.path("purpose").asText().equals(purpose))
-            .findFirst()
-            .orElseThrow();
-    editor.accept(copy);
-    Files.writeString(directory.resolve(SENDS), copy + "\n", StandardOpenOption.APPEND);
-  }
-
-  private void editRow(String name, int row, Consumer<ObjectNode> editor) throws IOException {
-    editEvents(
-        "history.jsonl",
-        event -> {
-          if (event.path("event").asText().equals(name) && event.path("row").asInt() == row) {
-            editor.accept(event);
-          }
-        });
-  }
-
-  private void editEvents(String fileName, Consumer<ObjectNode> editor) throws IOException {
-    List<ObjectNode> events = readEvents(fileName);
-    events.forEach(editor);
-    Files.write(directory.resolve(fileName), events.stream().map(ObjectNode::toString).toList());
-  }
-
-  private List<ObjectNode> readEvents(String fileName) throws IOException {
-    List<ObjectNode> events = new ArrayList<>();
-    EventFile.readEvents(directory.resolve(fileName), event -> events.add((ObjectNode) event));
-    return events;
   }
 
   private static void replaceText(ObjectNode event, String key, String pattern, String text) {
