@@ -26,12 +26,15 @@ final class CountWarmUp {
   /** Large enough for the algorithms of long lists, and for the vector kernels to be compiled. */
   private static final int MAXIMUM_BALLOT_COUNT = 1 << 17;
 
+  /** Keeps the warm-up of a small election cheaper than its count. */
+  private static final int VOTERS_PER_BALLOT = 4;
+
   private static final int STEP_COUNT = 2;
 
   private CountWarmUp() {}
 
   static void runSteps(CommitmentKey commitmentKey, int rollSize, BooleanSupplier isCancelled) {
-    int ballotCount = Math.min(rollSize, MAXIMUM_BALLOT_COUNT);
+    int ballotCount = Math.min(Math.ceilDiv(rollSize, VOTERS_PER_BALLOT), MAXIMUM_BALLOT_COUNT);
     SecretSeed seed = SecretSeed.generate();
     Scalar secretKey = seed.deriveScalar("warm-up");
     CascadeParameters parameters =
