@@ -140,14 +140,15 @@ def print_machines(machines: list[Machine], close_time: float, seal_time: float,
         voting, count = machine.measure_resources(0, close_time), machine.measure_resources(close_time, outcome_time)
         counts = [sample["verified_shuffle_count"] for sample in machine.select_samples(0, seal_time)]
         rows.append(
-            [machine.name, (machine.read_json("host.json") or {}).get("processor")]
+            [machine.name, *map((machine.read_json("host.json") or {}).get, ("processor", "interface"))]
             + [max((int(sample["resident_bytes"]) for sample in machine.samples), default=0) / GIB]
             + [min((int(sample["disk_free_bytes"]) for sample in machine.samples), default=0) / GB]
             + [voting.get(key, "") for key in ("GB in", "GB out")]
             + [count.get(key, "") for key in ("GB in", "GB out", "CPU s", "Idle %", "Stolen %")]
             + [next(filter(None, reversed(counts)), "")]
         )
-    headers = ["Host", "Processor", "Peak resident GiB", "Least free disk GB", "GB in before the close", "GB out"]
+    headers = ["Host", "Processor", "Interface", "Peak resident GiB", "Least free disk GB"]
+    headers += ["GB in before the close", "GB out"]
     headers += ["GB in during the count", "GB out", "CPU s", "Idle %", "Stolen %", "Shuffles verified at the seal"]
     print_table(headers, rows)
 

@@ -1,4 +1,5 @@
 """Reads the cumulative counters of a Linux machine and of one of its processes."""
+import http.client
 import json
 import os
 import shutil
@@ -25,14 +26,14 @@ DIRECT_OPENER = urllib.request.build_opener(urllib.request.ProxyHandler({}))
 
 
 def find_interface(peer_host: str) -> str:
-    """Returns the network interface of the most specific IPv4 route to peer_host."""
+    """Returns the network interface of the most specific IPv4 route to peer_host, or loopback without one."""
     peer_address = socket.gethostbyname(peer_host)
     if peer_address.startswith("127."):
         return "lo"
     address = int.from_bytes(socket.inet_aton(peer_address), sys.byteorder)
     rows = [line.split() for line in Path("/proc/net/route").read_text().splitlines()[1:]]
     routes = [(int(row[7], 16).bit_count(), row[0]) for row in rows if address & int(row[7], 16) == int(row[1], 16)]
-    return max(routes)[1]
+    return max(routes, default=(0, "lo"))[1]
 
 
 def read_counters(interface: str, directory: Path, process_id: int) -> dict[str, object]:
@@ -58,6 +59,6 @@ def fetch_progress(admin_port: int) -> dict[str, object]:
     try:
         with DIRECT_OPENER.open(f"http://127.0.0.1:{admin_port}/v1/trustee", timeout=1) as response:
             progress = json.load(response)
-    except OSError:
+    except (OSError, http.client.HTTPException):
         return {}
     return {key: progress.get(key) for key in ("phase", "verified_shuffle_count")}
