@@ -56,6 +56,7 @@ class SampleArchivesTest {
   @MethodSource({
     "org.mixvote.client.audit.ValidSamples#listSamples",
     "org.mixvote.client.audit.BayerGrothSamples#listValidSamples",
+    "org.mixvote.client.audit.OrderSamples#listValidSamples",
     "org.mixvote.client.audit.DirectorySamples#listValidSamples"
   })
   void verifiesValidElection(Sample sample) throws IOException {
@@ -74,6 +75,7 @@ class SampleArchivesTest {
     "org.mixvote.client.audit.DirectorySamples#listInvalidSamples",
     "org.mixvote.client.audit.BayerGrothSamples#listInvalidSamples",
     "org.mixvote.client.audit.FalseProofSamples#listSamples",
+    "org.mixvote.client.audit.OrderSamples#listInvalidSamples",
     "org.mixvote.client.audit.InvalidLogSamples#listSamples"
   })
   void refusesInvalidElection(Sample sample) throws IOException {

@@ -136,6 +136,11 @@ final class TurnSamples {
     voidAndRepeatSteps(run, reviews);
   }
 
+  /** Mixer 0 posts a malformed list, mixer 1 a shuffle of it, and mixer 2 a false one. */
+  static void postUndecidedSteps(SampleElection run) {
+    postVoidableSteps(run, ProvingTrustees::dropFirstBallot);
+  }
+
   private static List<Review<ShuffleMessage>> postVoidableSteps(
       SampleElection run, UnaryOperator<CiphertextList> lastSubstitution) {
     run.finishCasting();

@@ -17,6 +17,7 @@ import org.mixvote.testkit.simulation.invariant.ElectionChecker;
 import org.mixvote.testkit.simulation.invariant.Invariant;
 import org.mixvote.testkit.simulation.invariant.InvariantViolationException;
 import org.mixvote.testkit.simulation.invariant.LogChecker;
+import org.mixvote.testkit.simulation.invariant.OrderChecker;
 import org.mixvote.testkit.simulation.invariant.ProposalChecker;
 import org.mixvote.testkit.simulation.plan.Fault;
 import org.mixvote.testkit.simulation.plan.SimulationPlan;
@@ -84,6 +85,7 @@ final class Simulation {
     }
     replicas.forEach(SimulatedReplica::startProcess);
     clients.scheduleBallots();
+    clients.scheduleOrders();
     new FaultInjector(context).scheduleFaults();
     scheduler.scheduleEvent(
         context.plan().healingMillis() + PROGRESS_CHECK_INTERVAL_MILLIS, this::checkProgress);
@@ -93,6 +95,9 @@ final class Simulation {
       Invariant.PROGRESS.require(
           scheduler.getEventCount() < MAXIMUM_EVENT_COUNT,
           () -> describeStall("the event limit is reached"));
+    }
+    if (newestSnapshot.manifest().getRules().allowsCourtOrders()) {
+      OrderChecker.checkBlocks(context.logChecker().getBlocks());
     }
   }
 

@@ -54,6 +54,22 @@ class SimulationTest {
   }
 
   @Test
+  void randomSeedsPassWithRollChangesAndCourtOrders() {
+    SimulatedElection election = SimulatedElection.createWithOrders();
+
+    List<SimulationResult> results =
+        LongStream.range(0, 3 * REGRESSION_SEED_COUNT)
+            .mapToObj(SimulationPlan::fromSeed)
+            .map(plan -> Simulation.runPlan(election, plan, Instrumentation.NONE))
+            .toList();
+
+    assertThat(results).allMatch(result -> result.violation().isEmpty());
+    assertThat(results)
+        .map(result -> result.outcome().orElseThrow())
+        .contains(Outcome.CERTIFIED, Outcome.CANCELLED);
+  }
+
+  @Test
   void randomSeedsPassWithFrequentInvalidBlocks() {
     List<SimulationPlan> plans =
         LongStream.range(SimulationPlan.SEED_RANGE_SIZE, 2 * SimulationPlan.SEED_RANGE_SIZE)

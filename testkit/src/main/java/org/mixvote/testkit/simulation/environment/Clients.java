@@ -30,6 +30,21 @@ public final class Clients {
     }
   }
 
+  /** Schedules roll changes among the first ballots, and court orders around the count. */
+  public void scheduleOrders() {
+    EventScheduler scheduler = context.scheduler();
+    long closingMillis = context.plan().closingMillis();
+    for (Entry change : context.election().getRollChanges()) {
+      scheduler.scheduleEvent(
+          scheduler.drawMillis(0, closingMillis / 2), () -> submitEntry(change));
+    }
+    for (Entry order : context.election().getCourtOrders()) {
+      scheduler.scheduleEvent(
+          scheduler.drawMillis(closingMillis / 2, closingMillis + 40_000),
+          () -> submitEntry(order));
+    }
+  }
+
   /** Does nothing if {@code entry} has been submitted before. */
   void submitEntry(Entry entry) {
     if (startedEntries.add(entry)) {

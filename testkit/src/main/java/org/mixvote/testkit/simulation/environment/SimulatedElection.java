@@ -16,6 +16,8 @@ import org.mixvote.common.ByteWriter;
 import org.mixvote.common.Hash;
 import org.mixvote.crypto.ballot.BallotDraft;
 import org.mixvote.election.entry.BallotEntry;
+import org.mixvote.election.entry.ElectionEntry;
+import org.mixvote.election.entry.RevocationReason;
 import org.mixvote.election.entry.TrusteeMessage;
 import org.mixvote.election.manifest.Manifest;
 import org.mixvote.election.manifest.ManifestBuilder;
@@ -54,6 +56,8 @@ public final class SimulatedElection {
   private final List<PreparedBallot> ballots = new ArrayList<>();
   private final List<Authenticator> authenticators = new ArrayList<>();
   private final List<Entry> ceremonyEntries;
+  private final List<Entry> rollChanges = new ArrayList<>();
+  private final List<Entry> courtOrders = new ArrayList<>();
 
   public SimulatedElection() {
     this(SimulatedRules.VERSION_2);
@@ -88,6 +92,31 @@ public final class SimulatedElection {
         addBallot(driver, rollIndex, Optional.of(addBallot(driver, rollIndex, firstHash)));
       }
     }
+  }
+
+  /** Creates an election of version 4 in which roll changes and court orders race with the rest. */
+  public static SimulatedElection createWithOrders() {
+    SimulatedElection simulated = new SimulatedElection(SimulatedRules.SHORT_TIMES);
+    TestElection signer = simulated.election;
+    for (int rollIndex = 0; rollIndex < VOTER_COUNT / 2; rollIndex++) {
+      ElectionEntry change =
+          rollIndex % 3 == 0
+              ? signer.createReissue(rollIndex, 0, 1)
+              : signer.createRevocation(rollIndex, 0, RevocationReason.PAPER);
+      simulated.rollChanges.add(Entry.of(change.toEntry()));
+    }
+    simulated.courtOrders.add(
+        Entry.of(signer.signEmbargoExtension(simulated.getClosingTimeMillis() + 20_000).toEntry()));
+    simulated.courtOrders.add(Entry.of(signer.signCancellation("Court order").toEntry()));
+    return simulated;
+  }
+
+  List<Entry> getRollChanges() {
+    return rollChanges;
+  }
+
+  List<Entry> getCourtOrders() {
+    return courtOrders;
   }
 
   public Manifest getManifest() {

@@ -39,6 +39,7 @@ public final class ElectionChecker {
             snapshot.clock(),
             snapshot.schedule(),
             snapshot.turnout(),
+            snapshot.rollChanges(),
             snapshot.getPhase(),
             snapshot.cascade().map(Cascade::getCurrentListHash),
             snapshot.cascade().flatMap(Cascade::getLease),
@@ -52,6 +53,7 @@ public final class ElectionChecker {
       return;
     }
     if (snapshot.schedule().hasClosed()
+        && (snapshot.cascade().isPresent() || !snapshot.isCancelled())
         && (!hasCheckedBallots || snapshot.getOutcome().isPresent())) {
       hasCheckedBallots = true;
       checkCountedBallots(snapshot);

@@ -24,6 +24,8 @@ public enum Invariant {
   STATE_DETERMINISM,
   /** The cascade's input is exactly the last logged ballot of each voter. */
   BALLOT_COUNTING,
+  /** No revocation meets a ballot, and no court order a decryption share, of the same log. */
+  ORDERS,
   /** No false verdict or result is decisive. */
   VERDICT_CORRECTNESS,
   /** No replica throws an exception. */
