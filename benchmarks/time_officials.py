@@ -38,6 +38,7 @@ REPLICA_ADDRESSES = {
 }
 FIRST_REGISTRAR = "--key registrar-0.key --data-directory data-0"
 PAGE = "--url https://vote.example.org"
+CHANGE_COUNT = 20_000
 
 
 def run_command(arguments, label=None):
@@ -91,16 +92,42 @@ def time_letters(voter_count, pin):
     run_command("registrar find 70 --data-directory data-0", "registrar find")
 
 
-def time_proposals(pin, board):
+def time_reissue(pin, board):
     run_command(f"reissue propose --voter 5 {board} --output reissue", "reissue propose")
     for index in range(2):
         signer = f"--key registrar-{index}.key --data-directory data-{index}"
         run_command(f"reissue sign reissue {signer} {pin} --yes --signature reissue-{index}", "reissue sign")
     run_command(f"reissue submit reissue {board} --signature reissue-0 reissue-1 --receipt receipt", "reissue submit")
     run_command(f"reissue letter receipt {FIRST_REGISTRAR} {pin} {PAGE} --output letter.html", "reissue letter")
-    run_command(f"postpone propose --closing-time '2130-03-03 23:00 UTC' {board} --output later", "postpone propose")
-    run_command(f"postpone sign later --key replica-0.key {pin} --yes --signature later-0", "postpone sign")
-    run_command(f"postpone submit later {board} --signature later-0 --receipt later-receipt", "postpone submit")
+
+
+def time_roll_changes(voter_count: int, pin: str, board: str) -> None:
+    """Reissues half of a sample of voters, and revokes the others."""
+    kinds = ["reissue", "paper", "reissue", "ineligible"]
+    indexes = random.sample(range(voter_count), min(voter_count, CHANGE_COUNT))
+    rows = (f"{index * 7},{kinds[row % len(kinds)]}\n" for row, index in enumerate(indexes))
+    Path("changes.csv").write_text("id,change\n" + "".join(rows))
+    run_command("change-roll check changes.csv --data-directory data-0 --report checked.csv", "change-roll check")
+    for index in "01":
+        signer = "--key registrar-N.key --data-directory data-N --signature changes-N --report signed-N.csv"
+        arguments = (
+            f"change-roll sign changes.csv --yes --repeat-reissues --roll roll-0 {pin} {signer.replace('N', index)}"
+        )
+        run_command(arguments, "change-roll sign")
+    run_command(f"change-roll submit {board} --signature changes-0 changes-1 --outcomes outcomes", "change-roll submit")
+    arguments = f"change-roll report changes.csv --outcomes outcomes --data-directory data-0 {pin} --report rows.csv"
+    outcomes = run_command(arguments, "change-roll report")["outcomes"]
+    if outcomes["reissued"] + outcomes["revoked"] != len(indexes):
+        sys.exit(f"the outcomes are {outcomes}, expected {len(indexes)} logged changes")
+    arguments = f"change-roll letters outcomes {FIRST_REGISTRAR} {pin} {PAGE} --output-directory new-letters"
+    run_command(arguments, "change-roll letters")
+
+
+def time_order(command: str, options: str, pin: str, board: str) -> None:
+    run_command(f"{command} propose {options} {board} --output {command}", f"{command} propose")
+    run_command(f"{command} sign {command} --key replica-0.key {pin} --yes --signature {command}-0", f"{command} sign")
+    arguments = f"{command} submit {command} {board} --signature {command}-0 --receipt {command}-receipt"
+    run_command(arguments, f"{command} submit")
 
 
 def run_benchmark(voter_count):
@@ -119,7 +146,11 @@ def run_benchmark(voter_count):
             while subprocess.run([MIXVOTE, "status", *board.split()], capture_output=True).returncode != 0:
                 if replica.poll() is not None:
                     sys.exit(f"the replica exited with status {replica.returncode}")
-            time_proposals(pin, board)
+            time_reissue(pin, board)
+            time_roll_changes(voter_count, pin, board)
+            time_order("postpone", "--opening-time '2130-03-10 07:00 UTC'", pin, board)
+            time_order("extend-embargo", "--embargo-time '2130-03-12 07:00 UTC'", pin, board)
+            time_order("cancel", "--reason Benchmark", pin, board)
         finally:
             replica.terminate()
 

@@ -123,7 +123,7 @@ paths:
     post:
       operationId: submitEntry
       tags: [log]
-      summary: Log a reschedule, close confirmation, embargo extension or reissue and return its receipt
+      summary: Log an entry of the replicas' operators or the registrars, and return its receipt
       description: Idempotent.
       parameters:
         - $ref: "#/components/parameters/LogSize"
@@ -142,6 +142,34 @@ paths:
         "409": {$ref: "#/components/responses/Premature"}
         "413": {$ref: "#/components/responses/TooLarge"}
         "422": {$ref: "#/components/responses/RefusedEntry"}
+        "503": {$ref: "#/components/responses/Unavailable"}
+        default: {$ref: "#/components/responses/Failure"}
+  /v1/roll-changes:
+    post:
+      operationId: submitRollChanges
+      tags: [log]
+      summary: Log a run of reissues and revocations in order, and return a receipt or an error for each
+      description: Idempotent. An error is one replica's unsigned claim.
+      parameters:
+        - $ref: "#/components/parameters/LogSize"
+      requestBody:
+        required: true
+        description: At most 65,536 bytes. A uint32 count up to 256, then each entry after its uint32 length, by ascending roll index
+        content: {application/octet-stream: {schema: {type: string, format: binary}}}
+      responses:
+        "200":
+          description: One result for each entry
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [replica_index, leader_index, results]
+                properties:
+                  replica_index: {$ref: "#/components/schemas/Count"}
+                  leader_index: {$ref: "#/components/schemas/Count"}
+                  results: {type: array, items: {type: object, properties: {receipt: {type: string}, error: {type: string}}}}
+        "400": {$ref: "#/components/responses/Malformed"}
+        "413": {$ref: "#/components/responses/TooLarge"}
         "503": {$ref: "#/components/responses/Unavailable"}
         default: {$ref: "#/components/responses/Failure"}
   /v1/log/prefix:
@@ -468,7 +496,7 @@ components:
       type: object
       required: [format_version, nonce, rehearsal, title, questions, opening_time, closing_time, revoting_allowed, revote_interval_ms, minimum_ballot_count, timeouts, replicas, mixers, registrars, replica_committee, mixer_committee, roll]
       properties:
-        format_version: {type: integer, enum: [1, 2, 3]}
+        format_version: {type: integer, enum: [1, 2, 3, 4]}
         nonce: {$ref: "#/components/schemas/Hash"}
         rehearsal: {type: boolean}
         title: {type: object, additionalProperties: {type: string}}

@@ -7,7 +7,7 @@ exec_java() {
   local command_name="${4:-}"
   case "${!#}" in -h | --help) command_name=--help ;; esac
   case "$command_name" in
-  vote | receipt | status | challenge | page | postpone | confirm-close | extend-embargo | keygen | key | --help | --version)
+  vote | receipt | status | challenge | page | postpone | confirm-close | extend-embargo | cancel | keygen | key | --help | --version)
     options=("@$project_root/scripts/short-command.options")
     ;;
   *) [[ "$OSTYPE" != linux* ]] || options+=("@$project_root/scripts/linux.options") ;;

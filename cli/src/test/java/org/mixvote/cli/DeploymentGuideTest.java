@@ -91,6 +91,7 @@ class DeploymentGuideTest {
       waitForPhase("voting");
       castBallots();
       reissueCredential();
+      changeRoll();
       postponeClose();
       RunbookDrill drill = new RunbookDrill(guide, root, AddressBook.read(getAddressesFile()));
       drill.diagnoseHealthyNodes();
@@ -173,13 +174,10 @@ class DeploymentGuideTest {
   }
 
   private void reissueCredential() throws Exception {
-    String houseNumber =
-        findMatch(
-            Pattern.compile("(?<=Seeweg )\\d+"), readMailMergeRow("registrar-0", REISSUED_VOTER));
     String voterLine =
-        "Voter number %s: .*%s \\(id %s%s\\)"
-            .formatted(REISSUED_VOTER, FAMILY_NAME, ID_PREFIX, houseNumber);
-    guide.setVariable("VOTER_ID", ID_PREFIX + houseNumber);
+        "Voter number %s: .*%s \\(id %s\\)"
+            .formatted(REISSUED_VOTER, FAMILY_NAME, findId(REISSUED_VOTER));
+    guide.setVariable("VOTER_ID", findId(REISSUED_VOTER));
     assertThat(guide.runBlock("reissue propose"))
         .containsPattern(voterLine)
         .contains("has a saved ballot");
@@ -193,6 +191,24 @@ class DeploymentGuideTest {
     }
     castVote(REISSUED_VOTER, readFirstCodes(REISSUED_VOTER), "yes").assertFailure(1, "not_on_roll");
     castVote(REISSUED_VOTER, newCodes, "no").assertSuccess();
+  }
+
+  private void changeRoll() throws Exception {
+    for (String registrar : REGISTRARS) {
+      Files.writeString(
+          root.resolve(registrar + "/changes.csv"),
+          "id,change\n%s,paper\n%s,paper\n%s,reissue\n"
+              .formatted(findId(0), findId(11), findId(1)));
+    }
+    assertThat(guide.runBlock("change-roll sign", "yes")).contains("1 voters get new codes");
+    guide.runBlock("change-roll submit");
+    assertThat(guide.runBlock("change-roll letters"))
+        .contains("1 reissued", "1 revoked", "1 already_voted", "Wrote 1 letters");
+  }
+
+  private String findId(int voter) throws IOException {
+    return ID_PREFIX
+        + findMatch(Pattern.compile("(?<=Seeweg )\\d+"), readMailMergeRow("registrar-0", voter));
   }
 
   private void postponeClose() throws Exception {

@@ -38,6 +38,7 @@ import org.mixvote.transport.VertxFactory;
 import org.mixvote.transport.http.HttpEndpoint;
 import org.mixvote.transport.http.HttpStatusException;
 import org.mixvote.transport.http.Response;
+import org.mixvote.trustee.TrusteeDecorator;
 import org.mixvote.trustee.mixer.Mixer;
 import org.mixvote.trustee.mixer.MixerConfiguration;
 import org.mixvote.trustee.node.ResourceStack;
@@ -73,13 +74,13 @@ final class LocalElection implements AutoCloseable {
             1,
             rollSize,
             builder ->
-                customizer
-                    .apply(builder)
-                    .setRehearsal(true)
-                    .setMinimumBallotCount(1)
-                    .setRevoteIntervalMs(600_000)
-                    .setOpeningTime(now)
-                    .setClosingTime(now.plusHours(1)));
+                customizer.apply(
+                    builder
+                        .setRehearsal(true)
+                        .setMinimumBallotCount(1)
+                        .setRevoteIntervalMs(600_000)
+                        .setOpeningTime(now)
+                        .setClosingTime(now.plusHours(1))));
     election.getRoll().write(directory.resolve("roll"));
     Iterator<Address> freeAddresses = findFreeAddresses(3 * replicaCount + 1).iterator();
     List<ReplicaAddresses> replicas = new ArrayList<>();
@@ -170,13 +171,18 @@ final class LocalElection implements AutoCloseable {
   }
 
   Mixer startMixer() throws IOException {
+    return startMixer(TrusteeDecorator.NONE);
+  }
+
+  Mixer startMixer(TrusteeDecorator decorator) throws IOException {
     Mixer mixer =
         Mixer.start(
             new MixerConfiguration(
                 election.getManifest(),
                 addresses,
                 election.getKey(TrusteeId.ofMixer(0)),
-                directory.resolve("mixer")));
+                directory.resolve("mixer")),
+            decorator);
     resources.addResource(mixer);
     return mixer;
   }

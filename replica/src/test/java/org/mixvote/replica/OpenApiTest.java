@@ -26,6 +26,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.mixvote.client.voting.VoterClient;
+import org.mixvote.common.ByteWriter;
 import org.mixvote.common.Hash;
 import org.mixvote.crypto.ballot.BallotDraft;
 import org.mixvote.election.entry.BallotEntry;
@@ -88,6 +89,7 @@ class OpenApiTest {
     assertThat(sendRequest("getCredential", 200, "?collect=true&with_time=true", EMPTY, 0))
         .contains("peer_statements");
     String status = get("getStatus", 200);
+    submitRollChanges();
     submitEntries();
     client.waitForOutcome(TIMEOUT).join();
     assertThat(get("getStatus", 200)).contains("\"tally\"", "\"end_time_ms\"");
@@ -163,6 +165,21 @@ class OpenApiTest {
     sendRequest("getPrefixProof", 503, AHEAD, EMPTY);
     sendRequest("getSegment", 200, "?start=1", EMPTY);
     sendRequest("getSegment", 400, "?start=x", EMPTY);
+  }
+
+  private void submitRollChanges() throws Exception {
+    byte[] valid = election.createReissue(39, 0, 1).toEntry();
+    byte[] beyondRoll = election.createReissue(40, 0, 1).toEntry();
+    byte[] run = encodeRun(List.of(valid, beyondRoll));
+    post("submitRollChanges", 400, encodeRun(List.of(beyondRoll, valid)));
+    post("submitRollChanges", 413, new byte[65_537]);
+    sendRequest("submitRollChanges", 503, AHEAD, run);
+    assertThat(sendRequest("submitRollChanges", 200, "", run))
+        .contains("tlog-proof", "{\"error\":\"not_on_roll\"}]");
+  }
+
+  private static byte[] encodeRun(List<byte[]> entries) {
+    return new ByteWriter().writeList(entries, ByteWriter::writeSizedBytes).toBytes();
   }
 
   /** The last entry closes the polls. */

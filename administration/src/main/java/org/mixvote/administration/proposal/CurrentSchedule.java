@@ -1,8 +1,10 @@
 package org.mixvote.administration.proposal;
 
+import java.util.List;
 import java.util.OptionalLong;
 import org.mixvote.client.status.ElectionStatus;
 import org.mixvote.common.MalformedDataException;
+import org.mixvote.common.VerificationException;
 import org.mixvote.election.entry.ElectionEntry;
 import org.mixvote.election.entry.Reschedule;
 import org.mixvote.election.entry.RescheduleEntry;
@@ -14,6 +16,8 @@ import org.mixvote.election.state.time.Schedule;
  *
  * @param suspendedTimeMs the time of the suspending tick, while polls are suspended
  * @param embargoTimeMs the end of the embargo, if a replica has reported one
+ * @param hasOpened whether polls are known to have opened
+ * @param admitsOrders false once decryption has begun or there is an outcome
  */
 public record CurrentSchedule(
     long openingTimeMs,
@@ -21,7 +25,9 @@ public record CurrentSchedule(
     int rescheduleCount,
     OptionalLong suspendedTimeMs,
     boolean hasClosed,
-    OptionalLong embargoTimeMs) {
+    OptionalLong embargoTimeMs,
+    boolean hasOpened,
+    boolean admitsOrders) {
   static CurrentSchedule from(ElectionStatus status) {
     boolean isSuspended = status.phase().equals("suspended");
     return new CurrentSchedule(
@@ -32,7 +38,15 @@ public record CurrentSchedule(
         !isSuspended && status.boardTimeMs() >= status.closeTimeMs(),
         status.embargoTimeMs() == null
             ? OptionalLong.empty()
-            : OptionalLong.of(status.embargoTimeMs()));
+            : OptionalLong.of(status.embargoTimeMs()),
+        !List.of("key_ceremony", "awaiting_opening", "suspended").contains(status.phase()),
+        !List.of("decryption", "finished").contains(status.phase()));
+  }
+
+  void requireNoDecryption(String checkName) {
+    if (!admitsOrders) {
+      throw new VerificationException(checkName, "decryption has begun, or the election has ended");
+    }
   }
 
   /** Returns the schedule of a board that has logged no postponement. */
@@ -44,7 +58,9 @@ public record CurrentSchedule(
         0,
         OptionalLong.empty(),
         /* hasClosed= */ false,
-        OptionalLong.empty());
+        OptionalLong.empty(),
+        /* hasOpened= */ false,
+        /* admitsOrders= */ true);
   }
 
   /** Returns the schedule of a board whose last postponement is {@code entry}. */
@@ -58,6 +74,8 @@ public record CurrentSchedule(
         last.sequenceNumber() + 1,
         OptionalLong.empty(),
         /* hasClosed= */ false,
-        OptionalLong.empty());
+        OptionalLong.empty(),
+        /* hasOpened= */ false,
+        /* admitsOrders= */ true);
   }
 }

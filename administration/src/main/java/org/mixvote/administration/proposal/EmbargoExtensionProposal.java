@@ -16,7 +16,7 @@ import org.mixvote.election.json.Json;
 import org.mixvote.election.manifest.Manifest;
 import org.mixvote.tlog.ReplicaSignature;
 
-/** Asks a quorum of replica operators to move the end of the embargo later. */
+/** Asks a quorum of replica operators to impose an embargo, or to move its end later. */
 public record EmbargoExtensionProposal(
     int formatVersion, Hash electionId, OffsetDateTime embargoTime) implements QuorumProposal {
   public EmbargoExtensionProposal {
@@ -31,12 +31,18 @@ public record EmbargoExtensionProposal(
   public static EmbargoExtensionProposal create(
       Manifest manifest, CurrentSchedule current, OffsetDateTime embargoTime, Instant now) {
     long initialTimeMs = manifest.getRules().embargoTimeMs();
-    if (initialTimeMs == 0) {
-      throw new VerificationException("embargo.absent", "the election has no embargo");
+    if (initialTimeMs == 0 && !manifest.getRules().allowsCourtOrders()) {
+      throw new VerificationException(
+          "embargo.absent",
+          "the election has no embargo, and imposing one needs manifest version 4");
     }
+    current.requireNoDecryption("embargo.obsolete");
     long postponementMs =
         Math.max(0, current.closingTimeMs() - manifest.getClosingTime().toInstant().toEpochMilli());
-    long currentTimeMs = current.embargoTimeMs().orElse(initialTimeMs + postponementMs);
+    long currentTimeMs =
+        Math.max(
+            current.closingTimeMs(),
+            current.embargoTimeMs().orElse(initialTimeMs + postponementMs));
     Instant earliestTime = Collections.max(List.of(now, Instant.ofEpochMilli(currentTimeMs)));
     Duration delay = Duration.between(earliestTime, embargoTime.toInstant());
     if (!delay.isPositive() || delay.compareTo(MAXIMUM_DELAY) > 0) {

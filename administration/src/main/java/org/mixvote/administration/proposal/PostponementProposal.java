@@ -4,6 +4,7 @@ import java.time.Duration;
 import java.time.Instant;
 import java.time.OffsetDateTime;
 import java.util.List;
+import java.util.Optional;
 import org.mixvote.administration.draft.ElectionPreview;
 import org.mixvote.administration.output.Language;
 import org.mixvote.administration.output.LocalOffsets;
@@ -19,7 +20,7 @@ import org.mixvote.election.manifest.Manifest;
 import org.mixvote.tlog.ReplicaSignature;
 
 /**
- * Asks a quorum of replica operators to move the close.
+ * Asks a quorum of replica operators to move the close, and perhaps the opening.
  *
  * @param sequenceNumber the number of earlier changes; any other change voids the signatures
  */
@@ -72,18 +73,61 @@ public record PostponementProposal(
         closingTime);
   }
 
+  /** Delays the opening. Without {@code closingTime}, the close moves by the same duration. */
+  public static PostponementProposal createDelay(
+      Manifest manifest,
+      CurrentSchedule current,
+      OffsetDateTime openingTime,
+      Optional<OffsetDateTime> closingTime,
+      Instant now) {
+    if (!manifest.getRules().allowsCourtOrders() && !manifest.isRehearsal()) {
+      throw new VerificationException(
+          "postponement.opening_time", "delaying the opening needs manifest version 4");
+    }
+    if (current.hasOpened() && !current.hasClosed()) {
+      throw new VerificationException(
+          "postponement.polls_open", "polls have opened, so only the close can be postponed");
+    }
+    OffsetDateTime currentOpeningTime =
+        Instant.ofEpochMilli(current.openingTimeMs()).atOffset(openingTime.getOffset());
+    Duration delay = Duration.between(currentOpeningTime, openingTime);
+    if (!delay.isPositive() || delay.compareTo(MAXIMUM_DELAY) > 0) {
+      throw new VerificationException(
+          "postponement.opening_time",
+          "the new opening time is %s, expected one within %s days after the current one, %s"
+              .formatted(openingTime, MAXIMUM_DELAY.toDays(), currentOpeningTime));
+    }
+    OffsetDateTime earliestClosingTime =
+        Instant.ofEpochMilli(current.closingTimeMs()).plus(delay).atOffset(openingTime.getOffset());
+    PostponementProposal proposal =
+        create(manifest, current, closingTime.orElse(earliestClosingTime), now);
+    if (proposal.closingTime.isBefore(earliestClosingTime)) {
+      throw new VerificationException(
+          "postponement.closing_time",
+          "the new closing time is %s, expected %s or later: a delay cannot shorten the polling period"
+              .formatted(proposal.closingTime, earliestClosingTime));
+    }
+    return new PostponementProposal(
+        FORMAT_VERSION,
+        proposal.electionId,
+        proposal.sequenceNumber,
+        openingTime,
+        proposal.closingTime);
+  }
+
   /** Shows times at the manifest's UTC offsets, so that the proposer cannot disguise them. */
   @Override
   public String formatText(Manifest manifest) {
     OffsetDateTime original = manifest.getClosingTime();
     Duration delay = Duration.between(original, closingTime);
+    boolean isOpeningChanged = !openingTime.isEqual(manifest.getOpeningTime());
     return """
         Election: %s (%s)
         Proposal: polls close on %s.
         That is %s %s than the manifest's time, %s.
         The opening time %s %s.
         This is change %s of the schedule. %s
-        It needs the signatures of %s of %s replicas, and must be submitted before polls close or a suspension ends.
+        It needs the signatures of %s of %s replicas, and must be submitted before polls close or a suspension ends.%s
         """
         .formatted(
             manifest.getTitle().getText("en"),
@@ -92,13 +136,15 @@ public record PostponementProposal(
             ElectionPreview.formatDuration(delay.abs()),
             delay.isNegative() ? "EARLIER" : "later",
             Language.EN.formatTime(original),
-            openingTime.isEqual(manifest.getOpeningTime()) ? "stays" : "CHANGES to",
-            Language.EN.formatTime(
-                openingTime.withOffsetSameInstant(manifest.getOpeningTime().getOffset())),
+            isOpeningChanged ? "CHANGES to" : "stays",
+            isOpeningChanged
+                ? LocalOffsets.formatProposedTime(manifest, openingTime)
+                : Language.EN.formatTime(manifest.getOpeningTime()),
             sequenceNumber + 1,
             manifest.isRehearsal() ? "The election is a rehearsal." : "It cannot be undone.",
             countRequiredSigners(manifest),
-            manifest.getReplicas().size());
+            manifest.getReplicas().size(),
+            isOpeningChanged ? "\nA delay of the opening must be logged before polls open." : "");
   }
 
   @Override

@@ -20,6 +20,7 @@ import org.mixvote.client.status.ElectionStatus;
 import org.mixvote.client.status.StatusClient;
 import org.mixvote.common.VerificationException;
 import org.mixvote.election.entry.ElectionEntry;
+import org.mixvote.election.entry.Reschedule;
 import org.mixvote.election.entry.RescheduleEntry;
 import org.mixvote.election.manifest.Manifest;
 import org.mixvote.tlog.checkpoint.Receipt;
@@ -140,11 +141,16 @@ public final class ProposalClient implements AutoCloseable {
       }
       throw new VerificationException(
           "postponement.pending",
-          "the board is down or slow. The postponement is pending at %s of %s replicas, and takes effect if the board returns before the %s closing time, unless another pending postponement is logged first. Repeat this command then, for the receipt"
+          "the board is down or slow. The postponement is pending at %s of %s replicas, and takes effect if the board returns before the %s closing time, unless another pending postponement is logged first. Repeat this command then, for the receipt%s"
               .formatted(
                   holderCount,
                   manifest.getReplicas().size(),
-                  manifest.getRules().suspensionWindowMs() > 0 ? "new" : "current"));
+                  manifest.getRules().suspensionWindowMs() > 0 ? "new" : "current",
+                  entry instanceof RescheduleEntry(Reschedule times, _)
+                          && times.openingTimeMs()
+                              != manifest.getOpeningTime().toInstant().toEpochMilli()
+                      ? ". If it delays the opening, the board must return before the new opening time"
+                      : ""));
     }
   }
 

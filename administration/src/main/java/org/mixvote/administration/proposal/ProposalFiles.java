@@ -33,7 +33,9 @@ public final class ProposalFiles {
           CloseConfirmationProposal.class,
           "confirm-close",
           EmbargoExtensionProposal.class,
-          "extend-embargo");
+          "extend-embargo",
+          CancellationProposal.class,
+          "cancel");
 
   private ProposalFiles() {}
 

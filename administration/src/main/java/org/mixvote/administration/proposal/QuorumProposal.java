@@ -14,7 +14,10 @@ import org.mixvote.tlog.key.Signature;
 
 /** A proposal that a quorum of replica operators signs. */
 public sealed interface QuorumProposal extends Proposal<ReplicaSignature>
-    permits PostponementProposal, CloseConfirmationProposal, EmbargoExtensionProposal {
+    permits PostponementProposal,
+        CloseConfirmationProposal,
+        EmbargoExtensionProposal,
+        CancellationProposal {
   /** A delay cannot be undone, so a mistyped month or year must not pass. */
   Duration MAXIMUM_DELAY = Duration.ofDays(21);
 

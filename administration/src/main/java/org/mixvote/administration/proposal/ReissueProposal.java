@@ -11,7 +11,6 @@ import org.mixvote.common.ByteWriter;
 import org.mixvote.common.Hash;
 import org.mixvote.common.MalformedDataException;
 import org.mixvote.common.VerificationException;
-import org.mixvote.crypto.credential.VoterCode;
 import org.mixvote.election.entry.ElectionEntry;
 import org.mixvote.election.entry.ReissueEntry;
 import org.mixvote.election.entry.ReissuePart;
@@ -21,7 +20,6 @@ import org.mixvote.election.manifest.Manifest;
 import org.mixvote.election.manifest.Roll;
 import org.mixvote.election.participant.Role;
 import org.mixvote.math.Point;
-import org.mixvote.math.Scalar;
 import org.mixvote.tlog.checkpoint.Receipt;
 
 /** Asks every registrar to replace the codes of one voter. It names nobody. */
@@ -61,18 +59,12 @@ public record ReissueProposal(
         FORMAT_VERSION, manifest.getElectionId(), entry.rollIndex(), entry.replacedKey());
   }
 
-  public VoterCode deriveNewCode(RegistrarDirectory signer) {
-    return signer.getRegistrar().deriveReissuedCode(voterNumber, replacedKey);
-  }
-
   /** Returns the content of a signature file, which holds only the new code's public key. */
   public byte[] createSignatureFile(Manifest manifest, RegistrarDirectory signer)
       throws IOException {
     signer.requireManifest(manifest);
-    Scalar secretPart = deriveNewCode(signer).deriveKeyPart(manifest.getNonce(), voterNumber);
     ByteWriter writer = ProposalFiles.startSignatureFile(this, signer.getRegistrar().getIndex());
-    ReissuePart.create(manifest, signer.getKey(), voterNumber, replacedKey, secretPart)
-        .encode(writer);
+    signer.getRegistrar().signReissue(manifest, voterNumber, replacedKey).encode(writer);
     return writer.toBytes();
   }
 

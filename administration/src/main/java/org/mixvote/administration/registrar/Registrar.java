@@ -8,6 +8,10 @@ import org.mixvote.common.VerificationException;
 import org.mixvote.crypto.credential.RollPart;
 import org.mixvote.crypto.credential.VoterCode;
 import org.mixvote.crypto.secret.SecretSeed;
+import org.mixvote.election.entry.ReissuePart;
+import org.mixvote.election.entry.RevocationEntry;
+import org.mixvote.election.entry.RevocationReason;
+import org.mixvote.election.manifest.Manifest;
 import org.mixvote.election.manifest.Roll;
 import org.mixvote.election.manifest.RollSignatures;
 import org.mixvote.election.participant.KeyFile;
@@ -52,6 +56,24 @@ public final class Registrar {
         draft.nonce(),
         rollIndex,
         REISSUE_NUMBER);
+  }
+
+  /** Returns this registrar's part of a reissue. {@code manifest} must have its draft and roll. */
+  public ReissuePart signReissue(Manifest manifest, int rollIndex, Point replacedKey) {
+    return ReissuePart.create(
+        manifest,
+        key,
+        rollIndex,
+        replacedKey,
+        deriveReissuedCode(rollIndex, replacedKey).deriveKeyPart(draft.nonce(), rollIndex));
+  }
+
+  public Signature signRevocation(
+      Manifest manifest, int rollIndex, Point revokedKey, RevocationReason reason) {
+    return key.getSigningKey()
+        .sign(
+            new RevocationEntry(rollIndex, revokedKey, reason, List.of())
+                .buildSignedMessage(manifest));
   }
 
   /** Returns the public keys of this registrar's codes, with their proof of possession. */

@@ -51,6 +51,7 @@ public final class RegistrarDirectory {
   private final Assignment assignment;
   private final Hash assignmentHash;
   private final Registrar registrar;
+  private final ReissueHistory reissueHistory;
 
   public RegistrarDirectory(Path directory, KeyFile key) throws IOException {
     this.directory = directory;
@@ -60,6 +61,7 @@ public final class RegistrarDirectory {
     assignment = voters.readAssignment();
     assignmentHash = assignment.computeHash();
     registrar = new Registrar(draft.election(), key, assignmentHash);
+    reissueHistory = openReissueHistory(directory);
   }
 
   /**
@@ -122,7 +124,7 @@ public final class RegistrarDirectory {
   }
 
   public ReissueHistory getReissueHistory() {
-    return openReissueHistory(directory);
+    return reissueHistory;
   }
 
   public Registrar getRegistrar() {
@@ -141,6 +143,20 @@ public final class RegistrarDirectory {
    * Requires that {@code manifest} is this draft with the roll that was signed for these voters.
    */
   public void requireManifest(Manifest manifest) throws IOException {
+    requireManifest(directory, draft, assignmentHash, manifest);
+  }
+
+  /** Like {@link #requireManifest(Manifest)}, without a key. */
+  public static void requireManifest(Path directory, Manifest manifest) throws IOException {
+    requireManifest(
+        directory,
+        readDraft(directory),
+        openVoters(directory).readAssignment().computeHash(),
+        manifest);
+  }
+
+  private static void requireManifest(
+      Path directory, DraftFile draft, Hash assignmentHash, Manifest manifest) throws IOException {
     if (!ElectionDraft.from(manifest).equals(draft.election())) {
       throw new VerificationException(
           "registrar.manifest",

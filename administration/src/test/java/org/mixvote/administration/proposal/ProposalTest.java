@@ -63,8 +63,14 @@ class ProposalTest {
 
       List<VoterCode> codes =
           List.of(
-              proposal.deriveNewCode(setup.getRegistrar(0)),
-              proposal.deriveNewCode(setup.getRegistrar(1)));
+              setup
+                  .getRegistrar(0)
+                  .getRegistrar()
+                  .deriveReissuedCode(proposal.voterNumber(), proposal.replacedKey()),
+              setup
+                  .getRegistrar(1)
+                  .getRegistrar()
+                  .deriveReissuedCode(proposal.voterNumber(), proposal.replacedKey()));
       assertThat(getCurrentKey(5))
           .isEqualTo(CredentialKey.derive(manifest.getNonce(), 5, codes).getPublicKeyBytes());
       codes.forEach(code -> codeTexts.add(code.exposeText()));
@@ -221,7 +227,9 @@ class ProposalTest {
             schedule.rescheduleCount(),
             schedule.suspendedTimeMs(),
             schedule.hasClosed(),
-            OptionalLong.empty()),
+            OptionalLong.empty(),
+            schedule.hasOpened(),
+            /* admitsOrders= */ true),
         closingTime,
         Instant.EPOCH);
   }

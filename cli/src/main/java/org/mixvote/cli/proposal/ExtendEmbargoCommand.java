@@ -17,10 +17,11 @@ import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 
-/** Moves the end of the embargo later. */
+/** Imposes an embargo, or moves its end later. */
 @Command(
     name = "extend-embargo",
-    description = "Delay the decryption, with the signatures of a quorum of replicas.",
+    description =
+        "Impose or extend an embargo on decryption, with the signatures of a quorum of replicas.",
     subcommands = {
       ExtendEmbargoCommand.Propose.class,
       ExtendEmbargoCommand.Show.class,
@@ -28,7 +29,7 @@ import picocli.CommandLine.Option;
       ExtendEmbargoCommand.Submit.class
     })
 public final class ExtendEmbargoCommand {
-  @Command(name = "propose", description = "Write a proposal for a later end of the embargo.")
+  @Command(name = "propose", description = "Write a proposal for the end of the embargo.")
   static final class Propose extends ProposalSteps.Propose {
     @Option(
         names = "--embargo-time",

@@ -2,6 +2,7 @@ package org.mixvote.cli.proposal;
 
 import java.io.IOException;
 import java.nio.file.Path;
+import java.time.Instant;
 import java.time.OffsetDateTime;
 import java.time.ZoneOffset;
 import java.time.temporal.ChronoUnit;
@@ -16,6 +17,7 @@ import org.mixvote.administration.proposal.ProposalFiles;
 import org.mixvote.administration.proposal.ReceiptNotes;
 import org.mixvote.administration.proposal.ScheduleReports;
 import org.mixvote.cli.CommandClock;
+import org.mixvote.cli.UsageException;
 import org.mixvote.client.voting.VoterClient;
 import org.mixvote.election.entry.ElectionEntry;
 import org.mixvote.election.manifest.Manifest;
@@ -23,10 +25,10 @@ import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 
-/** Moves the close of polls. */
+/** Moves the close of polls, and perhaps their opening. */
 @Command(
     name = "postpone",
-    description = "Postpone the close, with the signatures of a quorum of replicas.",
+    description = "Postpone the close or the opening, with the signatures of a quorum of replicas.",
     subcommands = {
       PostponeCommand.Propose.class,
       PostponeCommand.Show.class,
@@ -38,11 +40,17 @@ public final class PostponeCommand {
   static final class Propose extends ProposalSteps.Propose {
     @Option(
         names = "--closing-time",
-        required = true,
         paramLabel = "TIME",
         description =
             "Such as \"2030-03-03 23:00 Europe/Zurich\". A rehearsal also takes an earlier time, or now.")
-    String closingTimeText;
+    @Nullable String closingTimeText;
+
+    @Option(
+        names = "--opening-time",
+        paramLabel = "TIME",
+        description =
+            "A later opening, before polls have opened. By default the close moves equally.")
+    @Nullable String openingTimeText;
 
     @Option(
         names = "--postponement",
@@ -54,13 +62,25 @@ public final class PostponeCommand {
 
     @Override
     Proposal<?> createProposal(Manifest manifest, VoterClient voterClient) throws IOException {
-      OffsetDateTime closingTime = parseClosingTime();
+      Optional<OffsetDateTime> closingTime =
+          Optional.ofNullable(closingTimeText).map(this::parseClosingTime);
+      Optional<OffsetDateTime> openingTime =
+          Optional.ofNullable(openingTimeText)
+              .map(text -> ProposalSteps.parseTime("--opening-time", text));
       Optional<CurrentSchedule> reported = fetchSchedule(manifest);
-      return PostponementProposal.create(
-          manifest,
-          reported.isPresent() ? reported.get() : assumeSchedule(manifest),
-          closingTime,
-          time.getClock().instant());
+      CurrentSchedule current = reported.isPresent() ? reported.get() : assumeSchedule(manifest);
+      Instant now = time.getClock().instant();
+      return openingTime.isPresent()
+          ? PostponementProposal.createDelay(manifest, current, openingTime.get(), closingTime, now)
+          : PostponementProposal.create(manifest, current, closingTime.orElseThrow(), now);
+    }
+
+    @Override
+    public Integer call() throws IOException {
+      if (closingTimeText == null && openingTimeText == null) {
+        throw new UsageException("--closing-time or --opening-time is required");
+      }
+      return super.call();
     }
 
     private CurrentSchedule assumeSchedule(Manifest manifest) throws IOException {
@@ -73,11 +93,11 @@ public final class PostponeCommand {
       return CurrentSchedule.createInitial(manifest);
     }
 
-    private OffsetDateTime parseClosingTime() {
-      if (closingTimeText.equals("now")) {
+    private OffsetDateTime parseClosingTime(String text) {
+      if (text.equals("now")) {
         return time.getClock().instant().atOffset(ZoneOffset.UTC).truncatedTo(ChronoUnit.SECONDS);
       }
-      return ProposalSteps.parseTime("--closing-time", closingTimeText);
+      return ProposalSteps.parseTime("--closing-time", text);
     }
   }
 

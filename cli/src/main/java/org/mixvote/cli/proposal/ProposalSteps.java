@@ -1,6 +1,5 @@
 package org.mixvote.cli.proposal;
 
-import java.io.Console;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.OffsetDateTime;
@@ -20,11 +19,11 @@ import org.mixvote.administration.proposal.QuorumProposal;
 import org.mixvote.administration.proposal.ReceiptNotes;
 import org.mixvote.administration.proposal.ScheduleReports;
 import org.mixvote.cli.BoardOptions;
+import org.mixvote.cli.ConfirmationOption;
 import org.mixvote.cli.ExitStatus;
 import org.mixvote.cli.ManifestOptions;
 import org.mixvote.cli.OutputFiles;
 import org.mixvote.cli.OutputOptions;
-import org.mixvote.cli.Terminals;
 import org.mixvote.cli.UsageException;
 import org.mixvote.cli.key.KeyOptions;
 import org.mixvote.client.voting.VoterClient;
@@ -122,10 +121,7 @@ final class ProposalSteps {
         description = "The public signature file to create.")
     Path signatureFile;
 
-    @Option(
-        names = "--yes",
-        description = "Sign without asking, after reading the output of 'show'.")
-    boolean isConfirmed;
+    @Mixin ConfirmationOption confirmation;
 
     Sign(Class<P> type) {
       super(type);
@@ -146,21 +142,7 @@ final class ProposalSteps {
     }
 
     void requireConfirmation(String text) throws IOException {
-      output.printProgress(text.stripTrailing());
-      if (isConfirmed) {
-        return;
-      }
-      Console console =
-          Terminals.findTerminal()
-              .orElseThrow(
-                  () ->
-                      new UsageException(
-                          "there is no terminal on which to confirm; pass --yes to sign the text above"));
-      if (!String.valueOf(console.readLine(Locale.ROOT, "Type yes to sign: "))
-          .strip()
-          .equalsIgnoreCase("yes")) {
-        throw new IOException("the answer was not yes, so nothing is signed");
-      }
+      confirmation.requireConfirmation(text, output);
     }
   }
 

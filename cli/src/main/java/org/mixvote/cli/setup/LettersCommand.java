@@ -23,7 +23,7 @@ import picocli.CommandLine.Option;
 
 /** Writes one registrar's letters. */
 @Command(name = "letters", description = "Write each voter's letter, or mail-merge files.")
-final class LettersCommand implements Callable<Integer> {
+public final class LettersCommand implements Callable<Integer> {
   @Mixin RegistrarDirectoryOption data;
   @Mixin KeyOptions key;
   @Mixin ManifestOptions manifestOptions;
@@ -66,15 +66,28 @@ final class LettersCommand implements Callable<Integer> {
     IndexRange range = selectRange(manifest.getRollSize());
     RegistrarDirectory source = data.openDirectory(key);
     BitSet rollIndexes = selectVoters(range, source);
-    int letterCount = rollIndexes.cardinality();
     LetterWriter writer = letters.createWriter(manifest, source, /* rescheduleCount= */ 0, output);
     int size = Objects.requireNonNullElse(batchSize, writer.getDefaultBatchSize());
     UsageException.requireRange("--batch-size", size, 1, LetterWriter.MAXIMUM_BATCH_SIZE);
+    writeLetters(writer, source, rollIndexes, size, outputDirectory, output);
+    return ExitStatus.SUCCESS;
+  }
+
+  /** Writes the latest letter of each of {@code rollIndexes}, and prints the result. */
+  public static void writeLetters(
+      LetterWriter writer,
+      RegistrarDirectory source,
+      BitSet rollIndexes,
+      int batchSize,
+      Path outputDirectory,
+      OutputOptions output)
+      throws IOException {
+    int letterCount = rollIndexes.cardinality();
     Progress progress = new Progress(output::printProgress);
     LetterWriter.Summary summary =
         writer.writeBatches(
             rollIndexes,
-            size,
+            batchSize,
             outputDirectory,
             count -> progress.reportCount("letters", count, letterCount));
     summary
@@ -99,7 +112,6 @@ final class LettersCommand implements Callable<Integer> {
         summary,
         "Wrote %s letters in %s files to %s. Keep them secret, and use another print shop than the other registrars."
             .formatted(summary.letterCount(), summary.fileCount(), outputDirectory));
-    return ExitStatus.SUCCESS;
   }
 
   private BitSet selectVoters(IndexRange range, RegistrarDirectory source) throws IOException {

@@ -17,6 +17,10 @@ public final class RegistrarDirectoryOption {
           "The registrar's directory for this election, which 'registrar import' creates.")
   Path directory;
 
+  public Path getDirectory() {
+    return directory;
+  }
+
   public RegistrarDirectory openDirectory(KeyOptions key) throws IOException {
     return new RegistrarDirectory(directory, key.readKey(Role.REGISTRAR));
   }

@@ -34,6 +34,7 @@ import picocli.CommandLine.Parameters;
     subcommands = {
       ReceiptCommand.Check.class,
       FindReceiptCommand.class,
+      CheckRevocationCommand.class,
       ReceiptCommand.VerifyEvidence.class
     })
 public final class ReceiptCommand {

@@ -6,7 +6,6 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import org.mixvote.election.entry.ShuffleMessage;
@@ -25,7 +24,7 @@ final class EntrySubmission {
   private final ServerPool<HttpCopy> replicas;
   private final byte[] entry;
   private final long deadlineNanos;
-  private final Map<HttpCopy, String> finalRejections = new ConcurrentHashMap<>();
+  private final Map<HttpCopy, HttpStatusException> finalRejections = new ConcurrentHashMap<>();
   private final CompletableFuture<Receipt> result = new CompletableFuture<>();
 
   private EntrySubmission(
@@ -81,11 +80,11 @@ final class EntrySubmission {
   }
 
   private void recordFinalRejection(HttpCopy replica, HttpStatusException status) {
-    finalRejections.put(replica, status.getErrorCode() + ": " + status.getMessage());
+    finalRejections.put(replica, status);
     // A caller that names fewer than f + 1 replicas relies on those.
     if (finalRejections.size()
         >= Math.min(verifier.getIdentity().getWeakQuorumSize(), replicas.getServerCount())) {
-      throw new EntryRejectedException(String.join("; ", new TreeSet<>(finalRejections.values())));
+      throw new EntryRejectedException(finalRejections.values());
     }
   }
 

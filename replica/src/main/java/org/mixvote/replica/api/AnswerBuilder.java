@@ -7,6 +7,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
+import java.util.function.LongFunction;
 import org.mixvote.board.Board;
 import org.mixvote.client.statement.AnswerBody;
 import org.mixvote.client.statement.LogSizeStatement;
@@ -70,6 +71,13 @@ final class AnswerBuilder {
         .getQueryParameter("nonce")
         .map(Hash::fromHex)
         .orElse(StatementContext.DEFAULT_NONCE);
+  }
+
+  /** Returns a builder of the text of any receipt below {@code endIndex}, under one checkpoint. */
+  CompletableFuture<LongFunction<byte[]>> awaitReceipts(long endIndex) {
+    return awaitCheckpoint(endIndex)
+        .thenApply(
+            checkpoint -> logIndex -> board.buildReceipt(logIndex, checkpoint).toText(identity));
   }
 
   /** Signs that {@code statement} is true of the first {@code appliedLogSize} entries. */

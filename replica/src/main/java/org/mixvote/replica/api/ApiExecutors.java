@@ -15,7 +15,7 @@ import org.mixvote.transport.admission.FairExecutor;
  * @param credentials answers the single-credential lookups that precede a ballot
  * @param lookups answers retries, refusals and all other lookups
  * @param trusteeEntries verifies the entries that arrive on the node listener
- * @param publicEntries verifies reschedule and reissue entries
+ * @param publicEntries verifies the entries of operators and registrars
  * @param status builds the status document
  */
 record ApiExecutors(

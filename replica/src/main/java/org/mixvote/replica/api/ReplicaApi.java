@@ -73,6 +73,9 @@ public final class ReplicaApi implements AutoCloseable {
         .addRoutes(publicRouter, gate);
     EntryRoutes entryRoutes = new EntryRoutes(entryAdmission, answers, executors);
     entryRoutes.addPublicRoute(publicRouter, gate);
+    new RollChangeRoute(
+            board, manifest.requireIndex(key), entryAdmission, answers, executors.publicEntries())
+        .addRoute(publicRouter, gate);
     entryRoutes.addNodeRoute(nodeRouter, gate, manifest.getTrustees().size());
     StatusCache statusCache =
         new StatusCache(

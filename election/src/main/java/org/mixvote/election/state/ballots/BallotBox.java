@@ -30,8 +30,9 @@ import org.mixvote.math.Point;
 
 /** The rules for ballots and roll changes. Each runs all its checks before it changes anything. */
 public final class BallotBox {
+  public static final int MAXIMUM_REISSUE_COUNT = 15;
+
   private static final int REVOTE_BURST = 20;
-  private static final int MAXIMUM_REISSUE_COUNT = 15;
 
   private final Manifest manifest;
   private final CredentialTable credentials;

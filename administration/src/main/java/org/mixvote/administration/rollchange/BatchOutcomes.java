@@ -1,0 +1,243 @@
+package org.mixvote.administration.rollchange;
+
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.io.BufferedReader;
+import java.io.IOException;
+import java.nio.file.FileAlreadyExistsException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Arrays;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Optional;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.function.BiConsumer;
+import org.jspecify.annotations.Nullable;
+import org.mixvote.administration.rollchange.BatchSignatures.SignedChange;
+import org.mixvote.client.board.RollChangeClient;
+import org.mixvote.common.DurableFiles;
+import org.mixvote.common.Hash;
+import org.mixvote.common.MalformedDataException;
+import org.mixvote.common.VerificationException;
+import org.mixvote.election.entry.RollChangeEntry;
+import org.mixvote.election.json.Json;
+import org.mixvote.election.manifest.Manifest;
+import org.mixvote.tlog.checkpoint.CheckpointVerifier;
+import org.mixvote.tlog.checkpoint.Receipt;
+
+/**
+ * What the board did with each change of a batch, by roll index. A logged change has a verified
+ * receipt; any other outcome is the submitter's word. Its file has one JSON object in each line.
+ */
+public final class BatchOutcomes {
+  private static final int FORMAT_VERSION = 1;
+
+  /** The outcome of one change. {@code receipt} is present exactly if the change is logged. */
+  public record Result(ChangeOutcome outcome, Optional<Receipt> receipt) {
+    String formatDetail() {
+      return outcome.getExplanation()
+          + receipt.map(logged -> " (log entry %s)".formatted(logged.getIndex())).orElse("");
+    }
+  }
+
+  private record Change(int rollIndex, ChangeKind kind) {}
+
+  private record Header(int formatVersion, Hash electionId, int changeCount, int rescheduleCount) {
+    Header {
+      Json.requireFormatVersion(formatVersion, FORMAT_VERSION);
+    }
+  }
+
+  private record Line(
+      int voterNumber, ChangeKind change, ChangeOutcome outcome, @Nullable String receipt) {}
+
+  private final Manifest manifest;
+  private final SortedMap<Change, Result> results =
+      new TreeMap<>(Comparator.comparingInt(Change::rollIndex).thenComparing(Change::kind));
+  private int rescheduleCount;
+
+  private BatchOutcomes(Manifest manifest) {
+    this.manifest = manifest;
+  }
+
+  /** Returns the outcomes of {@code changes} before any is submitted. */
+  public static BatchOutcomes createPending(Manifest manifest, List<SignedChange> changes) {
+    BatchOutcomes outcomes = new BatchOutcomes(manifest);
+    for (SignedChange change : changes) {
+      outcomes.results.put(
+          new Change(change.rollIndex(), change.kind()),
+          new Result(
+              change.entry().isPresent() ? ChangeOutcome.PENDING : ChangeOutcome.NOT_SIGNED_BY_ALL,
+              Optional.empty()));
+    }
+    return outcomes;
+  }
+
+  /** Reads a file, and verifies that each receipt proves the change of its line. */
+  public static BatchOutcomes readFile(Path file, Manifest manifest) throws IOException {
+    BatchOutcomes outcomes = new BatchOutcomes(manifest);
+    CheckpointVerifier verifier = new CheckpointVerifier(manifest.getLogIdentity());
+    int lineNumber = 1;
+    try (BufferedReader reader = Files.newBufferedReader(file, ISO_8859_1)) {
+      Header header = decodeLine(String.valueOf(reader.readLine()), Header.class);
+      if (!header.electionId().equals(manifest.getElectionId())) {
+        throw new MalformedDataException("is for the election " + header.electionId());
+      }
+      outcomes.rescheduleCount = header.rescheduleCount();
+      for (String text = reader.readLine(); text != null; text = reader.readLine()) {
+        lineNumber++;
+        if (!text.isBlank()) {
+          outcomes.addLine(decodeLine(text, Line.class), verifier);
+        }
+      }
+      if (outcomes.results.size() != header.changeCount()) {
+        throw new MalformedDataException(
+            "has %s changes, expected %s".formatted(outcomes.results.size(), header.changeCount()));
+      }
+    } catch (MalformedDataException | VerificationException failure) {
+      throw new MalformedDataException(
+          "%s: line %s: %s; expected an intact outcomes file from 'change-roll submit'"
+              .formatted(file, lineNumber, failure.getMessage()),
+          failure);
+    }
+    return outcomes;
+  }
+
+  /** Creates or replaces {@code file}. */
+  public void writeFile(Path file) throws IOException {
+    DurableFiles.writeFile(
+        file,
+        output -> {
+          output.write(
+              Json.encode(
+                  new Header(
+                      FORMAT_VERSION, manifest.getElectionId(), results.size(), rescheduleCount)));
+          output.write('\n');
+          for (var entry : results.entrySet()) {
+            Result result = entry.getValue();
+            String receiptText =
+                result
+                    .receipt()
+                    .map(receipt -> new String(receipt.toText(manifest.getLogIdentity()), UTF_8))
+                    .orElse(null);
+            Change change = entry.getKey();
+            output.write(
+                Json.encode(
+                    new Line(change.rollIndex(), change.kind(), result.outcome(), receiptText)));
+            output.write('\n');
+          }
+        });
+  }
+
+  /**
+   * Submits the pending ones of {@code changes} in order. The outcomes so far stay recorded if this
+   * throws. A logged entry only gets its receipt again, so repeating a batch resumes it.
+   */
+  public void submitChanges(
+      List<SignedChange> changes,
+      RollChangeClient client,
+      BiConsumer<Integer, Integer> progressListener)
+      throws IOException {
+    List<SignedChange> pending =
+        changes.stream()
+            .filter(
+                change ->
+                    findResult(change.rollIndex(), change.kind()).orElseThrow().outcome()
+                        == ChangeOutcome.PENDING)
+            .toList();
+    client.submitEntries(
+        pending.stream().map(change -> change.entry().orElseThrow().toEntry()).toList(),
+        (index, result) -> {
+          SignedChange change = pending.get(index);
+          results.put(
+              new Change(change.rollIndex(), change.kind()),
+              switch (result) {
+                case RollChangeClient.Result.Logged(Receipt receipt) ->
+                    new Result(getLoggedOutcome(change.kind()), Optional.of(receipt));
+                case RollChangeClient.Result.Refused refused ->
+                    new Result(ChangeOutcome.ofRefusal(refused.code()), Optional.empty());
+              });
+          progressListener.accept(index + 1, pending.size());
+        });
+  }
+
+  /**
+   * Takes over the receipts in {@code file}, which an earlier submission of {@code changes} wrote.
+   * Throws if it is another batch's file, which must not be replaced.
+   */
+  public void resumeFrom(Path file, List<SignedChange> changes) throws IOException {
+    BatchOutcomes earlier = readFile(file, manifest);
+    boolean isSameBatch = results.keySet().equals(earlier.results.keySet());
+    for (SignedChange change : changes) {
+      Optional<Result> logged =
+          earlier
+              .findResult(change.rollIndex(), change.kind())
+              .filter(result -> result.outcome().isLogged());
+      if (logged.isPresent()) {
+        byte[] loggedEntry = logged.get().receipt().orElseThrow().getEntry();
+        isSameBatch &=
+            change.entry().filter(entry -> Arrays.equals(entry.toEntry(), loggedEntry)).isPresent();
+        results.put(new Change(change.rollIndex(), change.kind()), logged.get());
+      }
+    }
+    if (!isSameBatch) {
+      throw new FileAlreadyExistsException(
+          file.toString(), null, "has the outcomes of another batch");
+    }
+    rescheduleCount = earlier.rescheduleCount;
+  }
+
+  public Optional<Result> findResult(int rollIndex, ChangeKind kind) {
+    return Optional.ofNullable(results.get(new Change(rollIndex, kind)));
+  }
+
+  public List<ChangeOutcome> listOutcomes() {
+    return results.values().stream().map(Result::outcome).toList();
+  }
+
+  /** Returns the receipts of the logged reissues, in ascending order of roll index. */
+  public List<Receipt> listReissueReceipts() {
+    return results.values().stream()
+        .filter(result -> result.outcome() == ChangeOutcome.REISSUED)
+        .map(result -> result.receipt().orElseThrow())
+        .toList();
+  }
+
+  /** Returns the number of postponements that the submitter saw, or 0 if it is unknown. */
+  public int getRescheduleCount() {
+    return rescheduleCount;
+  }
+
+  public void recordRescheduleCount(int count) {
+    rescheduleCount = Math.max(rescheduleCount, count);
+  }
+
+  private void addLine(Line line, CheckpointVerifier verifier) {
+    Optional<Receipt> receipt =
+        Optional.ofNullable(line.receipt())
+            .map(text -> Receipt.parseText(verifier.getIdentity(), text.getBytes(UTF_8)));
+    if (receipt.isPresent()) {
+      receipt.get().verify(verifier);
+      RollChangeEntry entry = BatchSignatures.decodeChange(receipt.get().getEntry());
+      if (entry.rollIndex() != line.voterNumber()
+          || ChangeKind.of(entry) != line.change()
+          || line.outcome() != getLoggedOutcome(line.change())) {
+        throw new MalformedDataException("the receipt is that of another change or outcome");
+      }
+    } else if (line.outcome().isLogged()) {
+      throw new MalformedDataException("the outcome %s has no receipt".formatted(line.outcome()));
+    }
+    results.put(new Change(line.voterNumber(), line.change()), new Result(line.outcome(), receipt));
+  }
+
+  private static ChangeOutcome getLoggedOutcome(ChangeKind kind) {
+    return kind == ChangeKind.REISSUE ? ChangeOutcome.REISSUED : ChangeOutcome.REVOKED;
+  }
+
+  private static <T> T decodeLine(String text, Class<T> type) {
+    return Json.decode(text.getBytes(ISO_8859_1), type);
+  }
+}

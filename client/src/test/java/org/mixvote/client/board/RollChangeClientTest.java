@@ -1,0 +1,114 @@
+package org.mixvote.client.board;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.vertx.core.Vertx;
+import io.vertx.core.buffer.Buffer;
+import java.io.IOException;
+import java.net.URI;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.mixvote.client.board.RollChangeClient.Result;
+import org.mixvote.election.entry.RevocationReason;
+import org.mixvote.election.json.Json;
+import org.mixvote.election.state.rejection.RejectionCode;
+import org.mixvote.election.testing.MemoryTree;
+import org.mixvote.election.testing.TestElection;
+import org.mixvote.tlog.checkpoint.Receipt;
+import org.mixvote.tlog.merkle.MerkleHash;
+import org.mixvote.transport.VertxFactory;
+
+/** Each mock replica gives one fixed answer, and names replica 2 as the leader. */
+@Timeout(120)
+class RollChangeClientTest {
+  private static final TestElection ELECTION = new TestElection(4, 1, 2);
+  private static final byte[] ENTRY =
+      ELECTION.createRevocation(0, 0, RevocationReason.PAPER).toEntry();
+  private static final RollChangeReply.Result VOTED =
+      new RollChangeReply.Result(null, "already_voted");
+  private static final RollChangeReply.Result OVERLOADED =
+      new RollChangeReply.Result(null, "overloaded");
+
+  private final Vertx vertx = VertxFactory.createVertx(1);
+
+  @AfterEach
+  void closeServers() {
+    vertx.close().await();
+  }
+
+  @Test
+  void falseRefusalOfTheLeaderAndAnotherEntrysReceiptAreIgnored() throws IOException {
+    byte[] otherEntry = ELECTION.createRevocation(1, 0, RevocationReason.PAPER).toEntry();
+
+    Result result = submitEntry(createReceipt(otherEntry), OVERLOADED, VOTED, createReceipt(ENTRY));
+
+    assertThat(((Result.Logged) result).receipt().getEntry()).isEqualTo(ENTRY);
+  }
+
+  @Test
+  void refusalNeedsTheSameCodeFromTwoReplicas() throws IOException {
+    assertThat(submitEntry(OVERLOADED, VOTED, VOTED, OVERLOADED))
+        .isEqualTo(new Result.Refused(RejectionCode.ALREADY_VOTED));
+    assertThatThrownBy(
+            () ->
+                submitEntry(
+                    OVERLOADED,
+                    new RollChangeReply.Result(null, "polls_closed"),
+                    VOTED,
+                    OVERLOADED))
+        .hasMessageContaining("1 changes got no final answer");
+  }
+
+  private Result submitEntry(RollChangeReply.Result... answers) throws IOException {
+    List<URI> urls =
+        IntStream.range(0, answers.length)
+            .mapToObj(index -> startReplica(index, answers[index]))
+            .toList();
+    List<Result> results = new ArrayList<>();
+    try (RollChangeClient client =
+        new RollChangeClient(vertx, ELECTION.getManifest(), urls, Duration.ZERO)) {
+      client.submitEntries(List.of(ENTRY), (_, result) -> results.add(result));
+    }
+    assertThat(results).hasSize(1);
+    return results.getFirst();
+  }
+
+  private URI startReplica(int index, RollChangeReply.Result answer) {
+    int port =
+        vertx
+            .createHttpServer()
+            .requestHandler(
+                request ->
+                    request
+                        .body()
+                        .onSuccess(
+                            body -> {
+                              int entryCount = body.getInt(0);
+                              RollChangeReply reply =
+                                  new RollChangeReply(
+                                      index, 2, Collections.nCopies(entryCount, answer));
+                              request.response().end(Buffer.buffer(Json.encode(reply)));
+                            }))
+            .listen(0, "127.0.0.1")
+            .await()
+            .actualPort();
+    return URI.create("http://127.0.0.1:" + port);
+  }
+
+  private static RollChangeReply.Result createReceipt(byte[] entry) {
+    MemoryTree tree = new MemoryTree();
+    tree.append(MerkleHash.hashLeaf(entry));
+    Receipt receipt =
+        new Receipt(entry, 0, List.of(), ELECTION.certifyTree(tree, IntStream.range(0, 3)));
+    return new RollChangeReply.Result(
+        new String(receipt.toText(ELECTION.getManifest().getLogIdentity()), UTF_8), null);
+  }
+}
