@@ -33,6 +33,7 @@ import org.mixvote.rehearsal.load.History;
 import org.mixvote.rehearsal.load.LoadGenerator;
 import org.mixvote.rehearsal.load.LoadResults;
 import org.mixvote.rehearsal.load.PrebuiltBallots;
+import org.mixvote.rehearsal.load.PrebuiltChanges;
 import org.mixvote.rehearsal.load.RowPlan;
 import org.mixvote.rehearsal.workload.Workload;
 import org.mixvote.rehearsal.workload.WorkloadElection;
@@ -116,11 +117,11 @@ public final class ElectionDay implements AutoCloseable {
       Workload workload, Consumer<Milestone> listener, Consumer<Ballot> ballotListener)
       throws IOException, InterruptedException {
     RowPlan plan = new RowPlan(workload);
+    PrebuiltChanges changes = new PrebuiltChanges(plan, deployment.getElection());
     long precomputationMs = awaitPrecomputation().toMillis();
     PrebuiltBallots ballots = openPolls(plan);
     listener.accept(Milestone.POLLS_OPENED);
-    try (History history =
-        new History(directory.getHistoryFile(), manifest.getElectionId(), workload)) {
+    try (History history = new History(directory.getHistoryFile(), manifest, workload)) {
       LoadGenerator load =
           new LoadGenerator(
               plan,
@@ -129,6 +130,8 @@ public final class ElectionDay implements AutoCloseable {
                 ballotListener.accept(ballot);
                 return client.castBallot(ballot, CAST_TIMEOUT, attempts, statements);
               },
+              changes,
+              entry -> board.submitEntry(entry, CAST_TIMEOUT),
               history,
               stallTimeout,
               progress);

@@ -21,7 +21,9 @@ import org.mixvote.client.voting.CastOutcome;
 import org.mixvote.common.Hash;
 import org.mixvote.crypto.ballot.Ballot;
 import org.mixvote.election.entry.BallotEntry;
+import org.mixvote.election.manifest.Manifest;
 import org.mixvote.rehearsal.workload.Workload;
+import org.mixvote.tlog.LogIdentity;
 
 /**
  * Writes {@code history.jsonl}: what each client sent and got back. It owns the workload's clock.
@@ -32,6 +34,7 @@ public final class History implements AutoCloseable {
 
   private final JsonMapper mapper = new JsonMapper();
   private final Hash electionId;
+  private final LogIdentity identity;
   private final Workload workload;
   private final OutputStream output;
   private final FileChannel input;
@@ -40,13 +43,14 @@ public final class History implements AutoCloseable {
   private volatile long startNanos;
   private long writtenByteCount;
 
-  public History(Path file, Hash electionId, Workload workload) throws IOException {
+  public History(Path file, Manifest manifest, Workload workload) throws IOException {
     this.workload = workload;
     receiptOffsets = new long[workload.getRowCount()];
     receiptByteCounts = new int[workload.getRowCount()];
     output = new BufferedOutputStream(Files.newOutputStream(file, CREATE_NEW), 1 << 16);
     input = FileChannel.open(file);
-    this.electionId = electionId;
+    electionId = manifest.getElectionId();
+    identity = manifest.getLogIdentity();
   }
 
   /** Sets the workload's clock to 0, and writes the first line. */
@@ -86,15 +90,29 @@ public final class History implements AutoCloseable {
   }
 
   void recordRequest(int rowIndex, Ballot ballot) throws IOException {
-    ObjectNode event =
-        createEvent("send", getTimeMicros())
-            .put("row", rowIndex)
-            .put("voter", workload.getVoter(rowIndex))
-            .put("action", workload.getAction(rowIndex).getLabel())
-            .put("scheduled_time_ms", workload.getTimeMs(rowIndex))
-            .put("entry", new BallotEntry(ballot).toEntry());
+    ObjectNode event = createRequestEvent("send", rowIndex, new BallotEntry(ballot).toEntry());
     workload.getAnswers(rowIndex).forEach(event.putArray("answers")::add);
     writeEvent(event);
+  }
+
+  void recordChangeRequest(int rowIndex, byte[] entry) throws IOException {
+    writeEvent(createRequestEvent("change_send", rowIndex, entry));
+  }
+
+  void recordChangeOutcome(int rowIndex, long timeMicros, ChangeOutcome outcome)
+      throws IOException {
+    ObjectNode event =
+        switch (outcome) {
+          case ChangeOutcome.Saved saved ->
+              createEvent("change_saved", timeMicros)
+                  .put("log_index", saved.receipt().getIndex())
+                  .put("receipt", new String(saved.receipt().toText(identity), UTF_8));
+          case ChangeOutcome.Refused refused ->
+              createEvent("change_refused", timeMicros).putPOJO("codes", refused.codes());
+          case ChangeOutcome.Unconfirmed unconfirmed ->
+              createEvent("change_unconfirmed", timeMicros).put("message", unconfirmed.reason());
+        };
+    writeEvent(event.put("row", rowIndex));
   }
 
   synchronized void recordOutcome(
@@ -151,6 +169,15 @@ public final class History implements AutoCloseable {
       }
     }
     return line.array();
+  }
+
+  private ObjectNode createRequestEvent(String name, int rowIndex, byte[] entry) {
+    return createEvent(name, getTimeMicros())
+        .put("row", rowIndex)
+        .put("voter", workload.getVoter(rowIndex))
+        .put("action", workload.getAction(rowIndex).getLabel())
+        .put("scheduled_time_ms", workload.getTimeMs(rowIndex))
+        .put("entry", entry);
   }
 
   private ObjectNode createEvent(String name, long timeMicros) {

@@ -11,11 +11,13 @@ import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import org.mixvote.client.query.Attempt;
 import org.mixvote.client.statement.SignedStatement;
 import org.mixvote.client.voting.CastOutcome;
 import org.mixvote.crypto.ballot.Ballot;
 import org.mixvote.rehearsal.control.Progress;
+import org.mixvote.tlog.checkpoint.Receipt;
 
 /**
  * Replays a workload as an open-loop load: a row is sent when it is due, whatever other voters are
@@ -34,16 +36,17 @@ public final class LoadGenerator {
         Ballot ballot, Consumer<Attempt> attempts, Consumer<SignedStatement> statements);
   }
 
-  private record Completion(
-      int rowIndex,
-      long timeMicros,
-      CompletableFuture<CastOutcome> outcome,
-      Collection<Attempt> attempts,
-      Collection<SignedStatement> statements) {}
+  /** Handles the answer to one request, on the generator's thread. */
+  @FunctionalInterface
+  private interface Completion {
+    void handleAnswer() throws IOException;
+  }
 
   private final RowPlan plan;
   private final PrebuiltBallots ballots;
   private final BallotSender sender;
+  private final PrebuiltChanges changes;
+  private final Function<byte[], CompletableFuture<Receipt>> changeSender;
   private final History history;
   private final Duration stallTimeout;
   private final Progress progress;
@@ -59,12 +62,16 @@ public final class LoadGenerator {
       RowPlan plan,
       PrebuiltBallots ballots,
       BallotSender sender,
+      PrebuiltChanges changes,
+      Function<byte[], CompletableFuture<Receipt>> changeSender,
       History history,
       Duration stallTimeout,
       Progress progress) {
     this.plan = plan;
     this.ballots = ballots;
     this.sender = sender;
+    this.changes = changes;
+    this.changeSender = changeSender;
     this.history = history;
     // A rate-limited revote waits for one interval even on a healthy board.
     this.stallTimeout =
@@ -74,7 +81,7 @@ public final class LoadGenerator {
     results = new LoadResults(plan);
   }
 
-  /** Returns once the close time has passed and every earlier cast has resolved. */
+  /** Returns once the close time has passed and every earlier cast and roll change has resolved. */
   public void sendTimelyRows() throws IOException, InterruptedException {
     sendRowsUntil(() -> scheduler.canClosePolls(getTimeMs()));
   }
@@ -95,7 +102,7 @@ public final class LoadGenerator {
       long waitMs = Math.clamp(scheduler.getNextDueTimeMs() - getTimeMs(), 1, MAXIMUM_WAIT_MS);
       Completion completion = completions.poll(waitMs, TimeUnit.MILLISECONDS);
       if (completion != null) {
-        handleCompletion(completion);
+        completion.handleAnswer();
       }
       progress.reportPeriodically(
           () ->
@@ -123,7 +130,15 @@ public final class LoadGenerator {
   }
 
   private void sendRow(int rowIndex) throws IOException {
-    Ballot ballot = ballots.getBallot(plan.getBallotRow(rowIndex));
+    if (plan.isRollChange(rowIndex)) {
+      sendChange(rowIndex);
+    } else {
+      sendBallot(rowIndex);
+    }
+  }
+
+  private void sendBallot(int rowIndex) throws IOException {
+    Ballot ballot = ballots.getBallot(plan.getEntryRow(rowIndex));
     history.recordRequest(rowIndex, ballot);
     Collection<Attempt> attempts = new ConcurrentLinkedQueue<>();
     Collection<SignedStatement> statements = new ConcurrentLinkedQueue<>();
@@ -131,35 +146,67 @@ public final class LoadGenerator {
         sender.sendBallot(ballot, attempts::add, statements::add);
     var _ =
         outcome.whenComplete(
-            (_, _) ->
-                completions.add(
-                    new Completion(
-                        rowIndex, history.getTimeMicros(), outcome, attempts, statements)));
+            (_, _) -> {
+              long timeMicros = history.getTimeMicros();
+              completions.add(
+                  () -> {
+                    history.recordOutcome(
+                        rowIndex, timeMicros, outcome.join(), attempts, statements);
+                    handleCastOutcome(rowIndex, timeMicros, outcome.join());
+                  });
+            });
   }
 
-  private void handleCompletion(Completion completion) throws IOException {
-    int rowIndex = completion.rowIndex();
-    CastOutcome outcome = completion.outcome().join();
-    history.recordOutcome(
-        rowIndex, completion.timeMicros(), outcome, completion.attempts(), completion.statements());
+  private void sendChange(int rowIndex) throws IOException {
+    byte[] entry = changes.getEntry(rowIndex);
+    history.recordChangeRequest(rowIndex, entry);
+    var _ =
+        changeSender
+            .apply(entry)
+            .handle(ChangeOutcome::of)
+            .thenAccept(
+                outcome -> {
+                  long timeMicros = history.getTimeMicros();
+                  completions.add(() -> handleChangeOutcome(rowIndex, timeMicros, outcome));
+                });
+  }
+
+  private void handleCastOutcome(int rowIndex, long timeMicros, CastOutcome outcome)
+      throws IOException {
     if (outcome instanceof CastOutcome.Unconfirmed unconfirmed) {
       requireRecentProgress(unconfirmed.reason());
-      sendRow(rowIndex);
+      sendBallot(rowIndex);
       return;
     }
-    results.recordFinalOutcome(rowIndex, completion.timeMicros(), outcome);
+    results.recordFinalOutcome(rowIndex, timeMicros, outcome);
+    resolveRow(rowIndex, timeMicros);
+  }
+
+  private void handleChangeOutcome(int rowIndex, long timeMicros, ChangeOutcome outcome)
+      throws IOException {
+    history.recordChangeOutcome(rowIndex, timeMicros, outcome);
+    if (outcome instanceof ChangeOutcome.Unconfirmed unconfirmed) {
+      requireRecentProgress(unconfirmed.reason());
+      sendChange(rowIndex);
+      return;
+    }
+    results.recordChangeOutcome(rowIndex, outcome);
+    resolveRow(rowIndex, timeMicros);
+  }
+
+  private void resolveRow(int rowIndex, long timeMicros) {
     inFlightCount--;
     resolvedRowCount++;
-    lastProgressMicros = completion.timeMicros();
-    if (plan.isCast(rowIndex)) {
-      scheduler.resolveCast(rowIndex);
+    lastProgressMicros = timeMicros;
+    if (!plan.isResend(rowIndex)) {
+      scheduler.resolveRow(rowIndex);
     }
   }
 
   private void requireRecentProgress(String reason) throws IOException {
     if (history.getTimeMicros() - lastProgressMicros > 1000 * stallTimeout.toMillis()) {
       throw new IOException(
-          "none of %s pending ballots was answered for %s s: %s"
+          "none of %s pending rows was answered for %s s: %s"
               .formatted(inFlightCount, stallTimeout.toSeconds(), reason));
     }
   }

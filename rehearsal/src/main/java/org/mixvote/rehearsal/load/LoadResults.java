@@ -37,13 +37,13 @@ public final class LoadResults {
   }
 
   /**
-   * Returns whether the row got a wrong answer: a cast that was saved or refused against the rules,
-   * or a resent ballot whose answer differs from that of its cast.
+   * Returns whether the row got a wrong answer: an entry that was saved or refused against the
+   * rules, or a resent one whose answer differs from the first.
    */
   public boolean hasWrongOutcome(int rowIndex) {
-    return plan.isCast(rowIndex)
+    return plan.getEntryRow(rowIndex) == rowIndex
         ? isSaved(rowIndex) != plan.shouldBeSaved(rowIndex)
-        : logIndexes[rowIndex] != logIndexes[plan.getBallotRow(rowIndex)];
+        : logIndexes[rowIndex] != logIndexes[plan.getEntryRow(rowIndex)];
   }
 
   /** Returns a percentile of the time from a cast's scheduled time to its verified receipt. */
@@ -58,6 +58,15 @@ public final class LoadResults {
 
   long getSavedCastCount() {
     return latencyMicros.getTotalCount();
+  }
+
+  void recordChangeOutcome(int rowIndex, ChangeOutcome outcome) {
+    logIndexes[rowIndex] =
+        outcome instanceof ChangeOutcome.Saved saved ? saved.receipt().getIndex() : REFUSED;
+    if (outcome instanceof ChangeOutcome.Refused refused
+        && refused.codes().contains(RejectionCode.POLLS_CLOSED.getName())) {
+      rowsRefusedAsClosed.set(rowIndex);
+    }
   }
 
   void recordFinalOutcome(int rowIndex, long timeMicros, CastOutcome outcome) {

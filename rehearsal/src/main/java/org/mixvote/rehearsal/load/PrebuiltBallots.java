@@ -99,9 +99,12 @@ public final class PrebuiltBallots {
           plaintexts.computeIfAbsent(
               plan.getWorkload().getAnswers(rows[index]),
               election.manifest().getAnswerCodec()::encode);
+      int reissueCount = plan.getReissueCount(rows[index]);
+      CredentialKey key =
+          reissueCount == 0 ? keys.get(index) : election.deriveKey(voters[index], reissueCount);
       requests.add(
           new BallotBatchBuilder.Request(
-              voters[index], keys.get(index), plaintext, findReplacedHash(rows[index])));
+              voters[index], key, plaintext, findReplacedHash(rows[index])));
     }
     List<Ballot> ballots = BallotBatchBuilder.buildAll(context, requests);
     for (int index = 0; index < rows.length; index++) {

@@ -1,15 +1,19 @@
 package org.mixvote.rehearsal.load;
 
 import java.util.Arrays;
+import java.util.BitSet;
+import java.util.HashMap;
+import java.util.Map;
 import java.util.function.IntPredicate;
 import java.util.function.IntUnaryOperator;
 import java.util.stream.IntStream;
+import org.mixvote.election.state.ballots.BallotBox;
 import org.mixvote.rehearsal.workload.Action;
 import org.mixvote.rehearsal.workload.Workload;
 
 /**
- * What follows from a workload alone: when each row is due, which ballot it sends, and which
- * ballots a correct board saves and counts. A ballot is identified by the index of its cast row.
+ * What follows from a workload alone: when each row is due, which entry it sends, and which entries
+ * a correct board saves and counts. An entry is identified by the first row that sends it.
  */
 public final class RowPlan {
   static final int NO_ROW = -1;
@@ -17,9 +21,11 @@ public final class RowPlan {
   private final Workload workload;
   private final IntPredicate missesClose;
   private final int[] dueTimesMs;
-  private final int[] ballotRows;
+  private final int[] entryRows;
   private final int[] replacedRows;
   private final int[] countedRowsByVoter;
+  private final byte[] reissueCounts;
+  private final BitSet rowsAfterRevocation = new BitSet();
 
   public RowPlan(Workload workload) {
     this(workload, _ -> false);
@@ -31,24 +37,41 @@ public final class RowPlan {
     this.missesClose = missesClose;
     int rollSize = workload.getElection().rollSize();
     dueTimesMs = new int[workload.getRowCount()];
-    ballotRows = new int[workload.getRowCount()];
+    entryRows = new int[workload.getRowCount()];
     replacedRows = new int[workload.getRowCount()];
     countedRowsByVoter = createRowTable(rollSize);
     int[] firstCastRows = createRowTable(rollSize);
     int[] latestCastRows = createRowTable(rollSize);
+    reissueCounts = new byte[workload.getRowCount()];
+    byte[] reissueCountsByVoter = new byte[rollSize];
+    Map<Integer, Integer> revocationRowsByVoter = new HashMap<>();
     int[] latestTimesMs = new int[rollSize];
     for (int rowIndex = 0; rowIndex < workload.getRowCount(); rowIndex++) {
       int voter = workload.getVoter(rowIndex);
       latestTimesMs[voter] = Math.max(latestTimesMs[voter], workload.getTimeMs(rowIndex));
       dueTimesMs[rowIndex] = latestTimesMs[voter];
       replacedRows[rowIndex] = countedRowsByVoter[voter];
+      reissueCounts[rowIndex] = reissueCountsByVoter[voter];
+      rowsAfterRevocation.set(rowIndex, revocationRowsByVoter.containsKey(voter));
+      Action action = workload.getAction(rowIndex);
+      if (action == Action.REVOKE && shouldBeSaved(rowIndex)) {
+        revocationRowsByVoter.put(voter, rowIndex);
+      }
+      if (action == Action.REISSUE && shouldBeSaved(rowIndex)) {
+        reissueCountsByVoter[voter]++;
+      }
       if (isCast(rowIndex)) {
         latestCastRows[voter] = rowIndex;
         firstCastRows[voter] = firstCastRows[voter] == NO_ROW ? rowIndex : firstCastRows[voter];
         countedRowsByVoter[voter] = shouldBeSaved(rowIndex) ? rowIndex : countedRowsByVoter[voter];
       }
-      boolean isReplay = workload.getAction(rowIndex) == Action.REPLAY;
-      ballotRows[rowIndex] = isReplay ? firstCastRows[voter] : latestCastRows[voter];
+      entryRows[rowIndex] =
+          switch (action) {
+            case CAST, REISSUE -> rowIndex;
+            case RETRY -> latestCastRows[voter];
+            case REPLAY -> firstCastRows[voter];
+            case REVOKE -> revocationRowsByVoter.getOrDefault(voter, rowIndex);
+          };
     }
   }
 
@@ -65,9 +88,16 @@ public final class RowPlan {
     return Arrays.stream(countedRowsByVoter).filter(rowIndex -> rowIndex != NO_ROW);
   }
 
-  public boolean shouldBeSaved(int castRow) {
-    return !isLate(castRow)
-        && (workload.getElection().revotingAllowed() || replacedRows[castRow] == NO_ROW);
+  /** Tells whether a correct board logs the new entry of a cast or a roll change. */
+  public boolean shouldBeSaved(int rowIndex) {
+    boolean hasBallot = replacedRows[rowIndex] != NO_ROW;
+    return !isLate(rowIndex)
+        && !rowsAfterRevocation.get(rowIndex)
+        && switch (workload.getAction(rowIndex)) {
+          case CAST, RETRY, REPLAY -> workload.getElection().revotingAllowed() || !hasBallot;
+          case REVOKE -> !hasBallot;
+          case REISSUE -> reissueCounts[rowIndex] < BallotBox.MAXIMUM_REISSUE_COUNT;
+        };
   }
 
   public boolean shouldBeCounted(int castRow) {
@@ -87,6 +117,23 @@ public final class RowPlan {
     return workload.getAction(rowIndex) == Action.CAST;
   }
 
+  boolean isRollChange(int rowIndex) {
+    return workload.getAction(rowIndex).isRollChange();
+  }
+
+  boolean isResend(int rowIndex) {
+    return workload.getAction(rowIndex).isResend();
+  }
+
+  IntStream streamChangeRows() {
+    return IntStream.range(0, workload.getRowCount()).filter(this::isRollChange);
+  }
+
+  /** Returns the number of the voter's reissues that take effect before the row. */
+  int getReissueCount(int rowIndex) {
+    return reissueCounts[rowIndex];
+  }
+
   /** Returns the row's time, delayed where that keeps its voter's rows in file order. */
   int getDueTimeMs(int rowIndex) {
     return dueTimesMs[rowIndex];
@@ -98,9 +145,9 @@ public final class RowPlan {
         : dueTimesMs[rowIndex] >= workload.getElection().closeTimeMs();
   }
 
-  /** Returns the cast row whose bytes {@code rowIndex} sends. */
-  int getBallotRow(int rowIndex) {
-    return ballotRows[rowIndex];
+  /** Returns the first row that sends the bytes of {@code rowIndex}. */
+  int getEntryRow(int rowIndex) {
+    return entryRows[rowIndex];
   }
 
   /** Returns the voter's current ballot when {@code castRow} is sent, or {@link #NO_ROW}. */

@@ -1,6 +1,7 @@
 package org.mixvote.rehearsal.load;
 
 import java.util.ArrayDeque;
+import java.util.Arrays;
 import java.util.BitSet;
 import java.util.HashMap;
 import java.util.Map;
@@ -10,24 +11,28 @@ import java.util.stream.IntStream;
 
 /**
  * Decides, without I/O, which row to send next. Voters are independent. One voter's rows go in file
- * order, and a cast waits until that voter's previous cast has resolved. Late rows wait for the
- * close.
+ * order, a cast or roll change waits until the previous one has resolved, and no row passes a
+ * pending change. Late rows wait for the close.
  */
 final class RowScheduler {
   private final RowPlan plan;
   private final int[] rowsByDueTime;
   private final BitSet votersWithPendingCast = new BitSet();
+  private final BitSet votersWithPendingChange = new BitSet();
   private final Map<Integer, Queue<Integer>> blockedRowsByVoter = new HashMap<>();
   private final Queue<Integer> releasedRows = new ArrayDeque<>();
   private int dueRowCount;
-  private long unresolvedTimelyCastCount;
+  private long unresolvedTimelyRowCount;
   private boolean pollsClosed;
 
   RowScheduler(RowPlan plan) {
     this.plan = plan;
     rowsByDueTime =
         RowPlan.sortRows(IntStream.range(0, plan.getWorkload().getRowCount()), plan::getDueTimeMs);
-    unresolvedTimelyCastCount = plan.streamCastRows().filter(row -> !plan.isLate(row)).count();
+    unresolvedTimelyRowCount =
+        Arrays.stream(rowsByDueTime)
+            .filter(row -> !plan.isResend(row) && !plan.isLate(row))
+            .count();
   }
 
   /** Removes and returns a row that may be sent at {@code timeMs}. */
@@ -50,16 +55,17 @@ final class RowScheduler {
     return plan.isLate(row) && !pollsClosed ? Long.MAX_VALUE : plan.getDueTimeMs(row);
   }
 
-  /** Records that a cast has a receipt or a final refusal. */
-  void resolveCast(int castRow) {
-    int voter = plan.getWorkload().getVoter(castRow);
+  /** Records that a cast or a roll change has a receipt or a final refusal. */
+  void resolveRow(int rowIndex) {
+    int voter = plan.getWorkload().getVoter(rowIndex);
     votersWithPendingCast.clear(voter);
-    unresolvedTimelyCastCount -= plan.isLate(castRow) ? 0 : 1;
+    votersWithPendingChange.clear(voter);
+    unresolvedTimelyRowCount -= plan.isLate(rowIndex) ? 0 : 1;
     releaseRows(voter);
   }
 
   boolean canClosePolls(long timeMs) {
-    return unresolvedTimelyCastCount == 0
+    return unresolvedTimelyRowCount == 0
         && timeMs >= plan.getWorkload().getElection().closeTimeMs();
   }
 
@@ -70,11 +76,13 @@ final class RowScheduler {
   private void releaseRows(int voter) {
     Queue<Integer> rows = blockedRowsByVoter.get(voter);
     while (rows != null && !rows.isEmpty()) {
-      if (plan.isCast(rows.element())) {
-        if (votersWithPendingCast.get(voter)) {
-          return;
-        }
-        votersWithPendingCast.set(voter);
+      int row = rows.element();
+      if (votersWithPendingChange.get(voter)
+          || (votersWithPendingCast.get(voter) && !plan.isResend(row))) {
+        return;
+      }
+      if (!plan.isResend(row)) {
+        (plan.isCast(row) ? votersWithPendingCast : votersWithPendingChange).set(voter);
       }
       releasedRows.add(rows.remove());
     }

@@ -59,7 +59,7 @@ public final class Workload {
   /** Collects rows that the reader or the generator has validated. */
   static final class Builder {
     private final int questionCount;
-    private final BitSet votersWithRows = new BitSet();
+    private final BitSet votersWithCast = new BitSet();
     private int[] timesMs = {};
     private int[] voters = {};
     private Action[] actions = {};
@@ -74,8 +74,8 @@ public final class Workload {
       return rowCount;
     }
 
-    boolean hasRow(int voter) {
-      return votersWithRows.get(voter);
+    boolean hasCast(int voter) {
+      return votersWithCast.get(voter);
     }
 
     void addRow(int timeMs, int voter, Action action, byte[] rowAnswers) {
@@ -86,7 +86,9 @@ public final class Workload {
       voters[rowCount] = voter;
       actions[rowCount] = action;
       System.arraycopy(rowAnswers, 0, answers, rowCount * rowAnswers.length, rowAnswers.length);
-      votersWithRows.set(voter);
+      if (action == Action.CAST) {
+        votersWithCast.set(voter);
+      }
       rowCount++;
     }
 

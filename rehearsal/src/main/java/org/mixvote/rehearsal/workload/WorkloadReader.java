@@ -95,7 +95,7 @@ public final class WorkloadReader {
     int timeMs = row.parseInteger(TIME_COLUMN, Integer.MAX_VALUE);
     int voter = row.parseInteger(VOTER_COLUMN, election.rollSize() - 1);
     Action action = parseAction(row);
-    if (action != Action.CAST && !builder.hasRow(voter)) {
+    if (action.isResend() && !builder.hasCast(voter)) {
       throw row.createCellError(
           ACTION_COLUMN, "cast, because voter " + voter + " has no earlier ballot to resend");
     }
@@ -108,7 +108,7 @@ public final class WorkloadReader {
         return action;
       }
     }
-    throw row.createCellError(ACTION_COLUMN, "cast, retry or replay");
+    throw row.createCellError(ACTION_COLUMN, "cast, retry, replay, revoke or reissue");
   }
 
   private byte[] parseAnswers(CsvTable.Row row) {

@@ -77,7 +77,7 @@ class WorkloadFilesTest {
       1500        | 1.500         | line 4: time_ms is "1.500", expected a non-negative integer
       900,417     | 900,2000      | line 3: voter is "2000", expected 0 to 1999
       900,417     | 900,-1        | line 3: voter is "-1"
-      replay      | vote          | line 4: action is "vote", expected cast, retry or replay
+      replay      | vote          | line 4: action is "vote", expected cast, retry, replay, revoke or reissue
       417,replay  | 418,replay    | voter 418 has no earlier ballot
       yes         | maybe         | line 2: bridge is "maybe", expected an empty cell or one of [yes, no]
       cast,yes    | cast          | line 2: has 3 cells, but the header has 4

@@ -1,0 +1,57 @@
+package org.mixvote.rehearsal.load;
+
+import java.util.Arrays;
+import java.util.List;
+import org.mixvote.common.MalformedDataException;
+import org.mixvote.election.entry.ReissueEntry;
+import org.mixvote.election.entry.RevocationEntry;
+import org.mixvote.election.entry.RevocationReason;
+import org.mixvote.election.entry.RollChangeEntry;
+import org.mixvote.election.manifest.Manifest;
+import org.mixvote.math.Parallelism;
+import org.mixvote.math.Point;
+import org.mixvote.rehearsal.setup.RehearsalElection;
+import org.mixvote.rehearsal.workload.Action;
+
+/** The entry of every {@code revoke} and {@code reissue} row, signed before the clock starts. */
+public final class PrebuiltChanges {
+  private final int[] rows;
+  private final List<byte[]> entries;
+
+  public PrebuiltChanges(RowPlan plan, RehearsalElection election) {
+    rows = plan.streamChangeRows().toArray();
+    entries =
+        Parallelism.mapIndexes(
+            rows.length, index -> signChange(plan, election, rows[index]).toEntry());
+  }
+
+  byte[] getEntry(int changeRow) {
+    return entries.get(Arrays.binarySearch(rows, changeRow));
+  }
+
+  private static RollChangeEntry signChange(RowPlan plan, RehearsalElection election, int row) {
+    Manifest manifest = election.manifest();
+    int voter = plan.getWorkload().getVoter(row);
+    Point key =
+        Point.decode(election.deriveKey(voter, plan.getReissueCount(row)).getPublicKeyBytes());
+    if (plan.getWorkload().getAction(row) == Action.REISSUE) {
+      return new ReissueEntry(
+          voter,
+          key,
+          election.registrars().stream()
+              .map(registrar -> registrar.signReissue(manifest, voter, key))
+              .toList());
+    }
+    if (!manifest.getRules().allowsRevocations()) {
+      throw new MalformedDataException("the action revoke needs manifest version 4");
+    }
+    RevocationReason reason = RevocationReason.INELIGIBLE;
+    return new RevocationEntry(
+        voter,
+        key,
+        reason,
+        election.registrars().stream()
+            .map(registrar -> registrar.signRevocation(manifest, voter, key, reason))
+            .toList());
+  }
+}
