@@ -16,6 +16,7 @@ import type { ProgressListener } from "./transcript/context";
 import { verifyBoard } from "./verify-board";
 
 const PROGRESS_INTERVAL_MS = 2000;
+const MEMORY_BYTES_PER_THREAD = 2 ** 30;
 const PROGRAM = `mixvote verify ${version}`;
 const REPORT_FORMAT_VERSION = 1;
 const USAGE = `Usage: verify SOURCE --election-id HEX [--receipt FILE]... [--threads COUNT] [--json]
@@ -41,7 +42,7 @@ function readReceipt(file: string): string {
 }
 
 function getDefaultThreadCount(): number {
-  return Math.min(availableParallelism(), Math.ceil(totalmem() / (2 * WORKER_HEAP_MIB * 2 ** 20)));
+  return Math.min(availableParallelism(), Math.ceil(totalmem() / MEMORY_BYTES_PER_THREAD));
 }
 
 /** Returns the text to print for --help and --version. */

@@ -1,4 +1,5 @@
 /** Verifies every commitment and shuffle, and compares the results with the replicas' verdicts. */
+import { totalmem } from "node:os";
 import { hex } from "../../protocol/encoding";
 import { readAllRecords, type RecordList } from "../board/records";
 import { hasCommitments } from "../election";
@@ -10,6 +11,8 @@ import { mapConcurrently } from "../threads/pipeline";
 import { findInvalidPoint } from "../threads/segments";
 import { checkBayerGrothShuffle } from "./bayer-groth";
 import { createMisconduct, type TranscriptContext } from "./context";
+
+const COMMITMENT_HEAP_BYTES_PER_VOTER = 8192;
 
 /** Returns a logged output, or else the cascade's input. */
 export async function openList(
@@ -75,7 +78,11 @@ async function checkProof(
 
 /** Returns how many proofs occupy all threads. More of them would only hold more memory. */
 function getProofConcurrency({ state, runner }: TranscriptContext): number {
-  if (hasCommitments(state.election)) return runner.threadCount;
+  if (hasCommitments(state.election)) {
+    const proofByteCount = COMMITMENT_HEAP_BYTES_PER_VOTER * state.election.manifest.roll.size;
+    // Up to twice as many are pending, and they may take half of the memory.
+    return Math.min(runner.threadCount, Math.ceil(totalmem() / (4 * proofByteCount)));
+  }
   const segmentCount = Math.ceil(state.ballotBox.currentBallots.count / runner.segmentLength);
   return Math.ceil(runner.threadCount / Math.max(1, segmentCount));
 }
