@@ -80,6 +80,7 @@ class Results:
         # Node expects a `todo` test, which documents a known issue, to fail.
         if errors and case.find("skipped[@type='todo']") is None:
             lines = (errors[0].text or errors[0].get("message", "")).strip().splitlines()
+            lines = [line for line in lines if not line.startswith("\tat java.base/")]
             details = format_excerpt(lines[:EXCERPT_LINE_COUNT])
             self.failures.append(Failure(f"{suite}: {case.get('name')}", details, job.log_file))
         elif case.find("skipped") is not None:

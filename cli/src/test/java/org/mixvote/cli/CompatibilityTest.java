@@ -286,7 +286,8 @@ class CompatibilityTest {
                 + urls
                 + ID_OPTION);
 
-    assertThat(result.assertSuccess().output()).contains("may have superseded it");
+    // That replica collects its peers' statements on the credential.
+    assertThat(result.assertSuccess().output()).contains("The change is in effect");
     assertThat(fixture.resolvePath("new.receipt")).isNotEmptyFile();
   }
 

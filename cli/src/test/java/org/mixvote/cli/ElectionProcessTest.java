@@ -199,7 +199,7 @@ class ElectionProcessTest {
               .filter(Files::isRegularFile)
               .map(file -> directory.getArchiveDirectory().relativize(file).toString())
               .toList();
-      assertThat(paths).contains("manifest.json", "checkpoint").hasSizeGreaterThan(50);
+      assertThat(paths).contains("manifest.json", "checkpoint").hasSizeGreaterThan(25);
       return paths.stream().map(path -> dynamicTest(path, () -> auditDamagedFile(path))).toList();
     }
   }

@@ -132,8 +132,9 @@ class SupersededProposalTest {
     logPostponement("late", "2130-03-06T12:00+01:00");
     String reissue = logReissue("first");
     String board = "--addresses ./addresses.json";
-    String oneReplica =
-        "--json --timeout 10 --replica %1$s,%1$s/".formatted(addresses.getPublicUrls().getFirst());
+    NonCollectingProxy proxy = new NonCollectingProxy(addresses.getPublicUrls().getFirst());
+    resources.addResource(proxy);
+    String oneReplica = "--json --timeout 10 --replica %1$s,%1$s/".formatted(proxy.getUrl());
 
     for (String command : List.of(postponement + "./early.unknown", reissue + "./first.unknown")) {
       JsonNode result = runCommand(command.replace(board, oneReplica)).assertSuccess().parseJson();

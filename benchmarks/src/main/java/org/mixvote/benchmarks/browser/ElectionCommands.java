@@ -13,6 +13,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.Locale;
 import java.util.Optional;
 import java.util.stream.IntStream;
 import org.mixvote.client.board.BoardConnection;
@@ -142,7 +143,10 @@ final class ElectionCommands {
         monitor.waitUntil(
             newest -> Optional.of(newest.phase()).filter(phase -> !phase.equals("finished")));
     System.out.printf(
-        "close_to_tally_ms=%d %s%n", System.currentTimeMillis() - closeTimeMs, last.result());
+        Locale.ROOT,
+        "close_to_tally_ms=%d %s%n",
+        System.currentTimeMillis() - closeTimeMs,
+        last.result());
   }
 
   /** The four ports after {@code basePort} are the public, node, consensus and admin listeners. */

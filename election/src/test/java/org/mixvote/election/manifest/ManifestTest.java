@@ -112,11 +112,11 @@ class ManifestTest {
                 40_000,
                 900_000,
                 cascade,
-                ShuffleScheme.TERELIUS_WIKSTROM,
+                new ShuffleScheme.BayerGroth(1),
                 true,
                 0,
-                false,
-                false));
+                true,
+                true));
     assertThat(Timeouts.DEFAULT.withMinimumTickGap()).isEqualTo(Timeouts.DEFAULT);
   }
 

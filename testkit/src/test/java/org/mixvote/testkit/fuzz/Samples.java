@@ -22,7 +22,6 @@ import org.mixvote.board.message.VotePhase;
 import org.mixvote.board.message.VoteStatement;
 import org.mixvote.board.state.Entry;
 import org.mixvote.client.statement.CredentialRecord;
-import org.mixvote.common.ByteReader;
 import org.mixvote.common.Hash;
 import org.mixvote.crypto.ballot.Ballot;
 import org.mixvote.crypto.ballot.BallotContext;
@@ -86,11 +85,7 @@ final class Samples {
               List.of(HASH),
               new CertifiedCheckpoint(
                   new Checkpoint(HASH, 2, HASH), List.of(new ReplicaSignature(0, SIGNATURE)))),
-          invokeMethod(
-              CredentialRecord.class,
-              null,
-              "decode",
-              new ByteReader(Arrays.copyOf(Point.GENERATOR.toBytes(), Point.BYTE_COUNT + 1))));
+          new CredentialRecord(Point.GENERATOR.toBytes(), Optional.empty()));
 
   private Samples() {}
 
