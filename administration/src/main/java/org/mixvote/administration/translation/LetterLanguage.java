@@ -3,6 +3,7 @@ package org.mixvote.administration.translation;
 import com.ibm.icu.util.ULocale;
 import java.time.OffsetDateTime;
 import java.time.format.DateTimeFormatter;
+import java.time.format.DateTimeFormatterBuilder;
 import java.time.format.FormatStyle;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -147,7 +148,9 @@ public final class LetterLanguage {
     }
     DateTimeFormatter dateFormat =
         Locale.availableLocales().anyMatch(Locale.of(locale.getLanguage())::equals)
-            ? DateTimeFormatter.ofLocalizedDate(FormatStyle.FULL).withLocale(locale)
+            ? new DateTimeFormatterBuilder()
+                .appendLocalized(FormatStyle.FULL, null)
+                .toFormatter(locale)
             : DateTimeFormatter.ISO_LOCAL_DATE;
     String timePattern = (time.getSecond() == 0 ? "HH:mm" : "HH:mm:ss") + " ('UTC'xxx)";
     return dateFormat.format(time)

@@ -1,6 +1,7 @@
 package org.mixvote.benchmarks.browser;
 
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
@@ -24,7 +25,7 @@ final class Report {
     for (String step : steps) {
       Histogram latencies = total.getHistogram(step);
       text.append(
-          "%-13s %9d %9d %11d %8d %7d %7d %7d%n"
+          "%-13s %9s %9s %11s %8s %7s %7s %7s%n"
               .formatted(
                   step,
                   total.getCount("started." + step),
@@ -38,15 +39,16 @@ final class Report {
     text.append("timeline: STEP=COMPLETED_PER_SECOND(P99_MS)\n");
     int seconds = 0;
     for (Interval interval : metrics.listIntervals()) {
-      text.append("%4ds".formatted(seconds));
+      text.append("%4ss".formatted(seconds));
       steps.forEach(step -> text.append(formatRate(interval, step)));
       text.append(formatRate(interval, "handshake"))
           .append(
-              " errors=%d generator_cores=%.2f lag_p99_ms=%d%n"
-                  .formatted(
-                      countErrors(interval),
-                      interval.getCount("generator_cpu_us") / 1e6 / Metrics.INTERVAL_SECONDS,
-                      getMillis(interval.getHistogram("scheduling_lag"), 99)));
+              String.format(
+                  Locale.ROOT,
+                  " errors=%s generator_cores=%.2f lag_p99_ms=%s%n",
+                  countErrors(interval),
+                  interval.getCount("generator_cpu_us") / 1e6 / Metrics.INTERVAL_SECONDS,
+                  getMillis(interval.getHistogram("scheduling_lag"), 99)));
       seconds += Metrics.INTERVAL_SECONDS;
     }
     return text.append(
@@ -60,7 +62,7 @@ final class Report {
 
   private static String formatRate(Interval interval, String name) {
     Histogram latencies = interval.getHistogram(name);
-    return " %s=%d(%d)"
+    return " %s=%s(%s)"
         .formatted(
             name, latencies.getTotalCount() / Metrics.INTERVAL_SECONDS, getMillis(latencies, 99));
   }
