@@ -15,6 +15,7 @@ import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class MultiScalarMultiplicationTest {
   private final Random random = new Random(6);
@@ -63,17 +64,18 @@ class MultiScalarMultiplicationTest {
         scalars.innerProduct(Oracle.toScalars(logarithms).gather(indexes)).toBigInteger());
   }
 
-  @Test
-  void generatorTableMatches() {
-    PointArray generators = Oracle.toPoints(drawSmallValues(random, 3000, 200));
+  @ParameterizedTest
+  @ValueSource(ints = {1, 8, 40, 157, 700, 3000, 40_000})
+  void generatorTableMatches(int size) {
+    PointArray generators = Oracle.toPoints(drawSmallValues(random, size, 200));
     GeneratorTable table = new GeneratorTable(generators);
     for (List<BigInteger> values :
         List.of(
-            drawValues(random, 3000, 256),
+            drawValues(random, size, 256),
             Oracle.listBoundaryValues(),
             generateValues(100, _ -> BigInteger.ZERO),
-            generateValues(2000, _ -> BigInteger.ONE.shiftLeft(15)))) {
-      ScalarArray scalars = Oracle.toScalars(values);
+            generateValues(2000, index -> BigInteger.ONE.shiftLeft(index % 256)))) {
+      ScalarArray scalars = Oracle.toScalars(values.subList(0, Math.min(size, values.size())));
       assertThat(table.sumProducts(scalars))
           .isEqualTo(
               MultiScalarMultiplication.compute(generators.slice(0, scalars.size()), scalars));

@@ -1,9 +1,13 @@
 package org.mixvote.crypto.bayergroth;
 
 import java.util.List;
-import org.jspecify.annotations.Nullable;
+import java.util.NavigableMap;
+import java.util.Optional;
+import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.stream.IntStream;
 import org.mixvote.common.ByteWriter;
 import org.mixvote.common.Hash;
+import org.mixvote.math.FixedBaseTable;
 import org.mixvote.math.GeneratorTable;
 import org.mixvote.math.MultiScalarMultiplication;
 import org.mixvote.math.Parallelism;
@@ -18,7 +22,7 @@ import org.mixvote.math.ScalarArray;
  */
 public final class CommitmentKey {
   /** Fewer generators gain too little from a table. More need over 128 MiB, and gain little. */
-  private static final int MINIMUM_TABLE_SIZE = 1 << 12;
+  private static final int MINIMUM_TABLE_SIZE = 8;
 
   private static final int MAXIMUM_TABLE_SIZE = 1 << 17;
   private static final int CANDIDATES_PER_RANGE = 1024;
@@ -26,7 +30,9 @@ public final class CommitmentKey {
   private final Hash electionId;
   private PointArray generators = PointArray.allocate(0);
   private int candidateCount;
-  private volatile @Nullable GeneratorTable table;
+
+  /** By size: the best window width depends on it. */
+  private final NavigableMap<Integer, GeneratorTable> tables = new ConcurrentSkipListMap<>();
 
   public CommitmentKey(Hash electionId) {
     this.electionId = electionId;
@@ -39,11 +45,10 @@ public final class CommitmentKey {
   public synchronized void prepareProving(int ballotCount) {
     int columnCount = ProofDimensions.derive(ballotCount, 0).getColumnCount();
     PointArray points = getGenerators(columnCount);
-    GeneratorTable current = table;
     if (columnCount >= MINIMUM_TABLE_SIZE
         && columnCount <= MAXIMUM_TABLE_SIZE
-        && (current == null || current.size() < columnCount)) {
-      table = new GeneratorTable(points);
+        && findTable(columnCount).isEmpty()) {
+      tables.put(columnCount, new GeneratorTable(points));
     }
   }
 
@@ -65,10 +70,9 @@ public final class CommitmentKey {
 
   /** Returns {@code com(values; randomness)}, in time that depends on {@code values}. */
   Point commit(ScalarArray values, Scalar randomness) {
-    GeneratorTable current = table;
-    return current == null || values.size() < MINIMUM_TABLE_SIZE || values.size() > current.size()
-        ? commitWithoutTable(values, randomness)
-        : current.sumProducts(values).add(Point.multiplyGenerator(randomness));
+    return findTable(values.size())
+        .map(table -> table.sumProducts(values).add(Point.multiplyGenerator(randomness)))
+        .orElseGet(() -> commitWithoutTable(values, randomness));
   }
 
   /** Like {@link #commit(ScalarArray, Scalar)}, but faster for short values such as indexes. */
@@ -83,6 +87,18 @@ public final class CommitmentKey {
 
   List<Point> commitRows(List<ScalarArray> rows, List<Scalar> randomness) {
     return Parallelism.mapIndexes(rows.size(), row -> commit(rows.get(row), randomness.get(row)));
+  }
+
+  /** Returns {@code com(values[k]; randomness[k])} for each k. */
+  List<Point> commitEach(ScalarArray values, List<Scalar> randomness) {
+    int count = values.size();
+    PointArray sums = FixedBaseTable.create(getGenerators(1).get(0), count).multiply(values);
+    FixedBaseTable.forGenerator(count).multiplyAndAdd(ScalarArray.of(randomness), sums);
+    return IntStream.range(0, count).mapToObj(sums::get).toList();
+  }
+
+  private Optional<GeneratorTable> findTable(int size) {
+    return tables.subMap(size, 2 * size).values().stream().findFirst();
   }
 
   private PointArray liftCandidates(int firstIndex, int count) {

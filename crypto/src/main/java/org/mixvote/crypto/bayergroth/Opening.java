@@ -6,11 +6,11 @@ import org.mixvote.math.Scalar;
 import org.mixvote.math.ScalarArray;
 
 /** The equation {@code commitment = com(values; randomness)}. */
-record Opening(ShuffleCheck check, Point commitment, ScalarArray values, Scalar randomness) {
+record Opening(ShuffleCheck check, PointSum commitment, ScalarArray values, Scalar randomness) {
   /** Checks the sum of {@code openings} under {@code weights}, and names the first false one. */
   static void verifyMerged(List<Opening> openings, List<Scalar> weights, CommitmentKey key) {
     Point commitment =
-        Vectors.combinePoints(weights, openings.stream().map(Opening::commitment).toList());
+        PointSum.combine(weights, openings.stream().map(Opening::commitment).toList()).evaluate();
     ScalarArray values =
         ScalarArray.combine(weights, openings.stream().map(Opening::values).toList());
     Scalar randomness =
@@ -22,6 +22,6 @@ record Opening(ShuffleCheck check, Point commitment, ScalarArray values, Scalar 
   }
 
   void verify(CommitmentKey key) {
-    check.require(key.commitWithoutTable(values, randomness).equals(commitment));
+    check.require(key.commitWithoutTable(values, randomness).equals(commitment.evaluate()));
   }
 }

@@ -71,8 +71,7 @@ final class ProductProver {
     ScalarArray z = DiagonalSums.computeSums(left, right, Vectors.computeColumnWeights(omega, n));
     List<Scalar> rZ = context.deriveNonces("rZ", 2 * m + 1);
     rZ.set(m + 1, Scalar.ZERO);
-    List<Point> cZ =
-        Parallelism.mapIndexes(2 * m + 1, k -> context.getKey().commit(z.get(k), rZ.get(k)));
+    List<Point> cZ = new ArrayList<>(context.getKey().commitEach(z, rZ));
     cZ.remove(m + 1);
     writer.writePoints(cZ);
 

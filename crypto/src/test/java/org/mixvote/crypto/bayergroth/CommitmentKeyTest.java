@@ -36,10 +36,10 @@ class CommitmentKeyTest {
   }
 
   @ParameterizedTest
-  @ValueSource(ints = {4095, 4096, 4100, 4101})
+  @ValueSource(ints = {50, 51, 100, 101})
   void tableDoesNotChangeACommitment(int size) {
     CommitmentKey key = new CommitmentKey(TestCascade.ELECTION_ID);
-    key.prepareProving(64 * 4100);
+    key.prepareProving(64 * 100);
     ScalarArray values = BulkSecrets.deriveScalars(TestCascade.SEED, "values", size);
 
     assertThat(key.commit(values, Scalar.ONE))
