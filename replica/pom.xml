@@ -12,6 +12,10 @@
 
   <dependencies>
     <dependency>
+      <groupId>org.brotli</groupId>
+      <artifactId>dec</artifactId>
+    </dependency>
+    <dependency>
       <groupId>org.mixvote</groupId>
       <artifactId>mixvote-board</artifactId>
       <version>${project.version}</version>

@@ -4,6 +4,7 @@ import { registerCountingTests } from "./browser/counting";
 import { registerFaultTests } from "./browser/faults";
 import { startFixture } from "./browser/fixture";
 import { registerHostingTests } from "./browser/hosting";
+import { registerStaticHostTests } from "./browser/static-hosts";
 import { registerVotingTests } from "./browser/voting";
 
 void describe("voting page", async () => {
@@ -11,5 +12,6 @@ void describe("voting page", async () => {
   registerVotingTests(fixture);
   registerFaultTests(fixture);
   registerHostingTests(fixture);
+  registerStaticHostTests(fixture);
   registerCountingTests(fixture);
 });

@@ -30,14 +30,14 @@ test("the replicas of election.json override those of the fragment", async (cont
   );
 });
 
-test("status URLs are relative to the page, and the host's date corrects the clock", async (context) => {
+test("election.json names mirrors, and the host's date corrects the clock", async (context) => {
   context.mock.timers.enable({ apis: ["Date"], now: 65_000 });
-  const host = { format_version: 1, status_urls: [".", "https://mirror.example.org/"] };
+  const host = { format_version: 1, status_urls: ["https://mirror.example.org/"] };
   context.mock.method(globalThis, "fetch", async () =>
     Response.json(host, { headers: { date: new Date(5000).toUTCString() } }),
   );
   const { statusUrls, clockOffsetMs } = (await resolveConnection())!;
-  assert.deepEqual(statusUrls, ["https://vote.example.org", "https://mirror.example.org"]);
+  assert.deepEqual(statusUrls, ["https://mirror.example.org"]);
   assert.equal(clockOffsetMs, -60_000);
 });
 

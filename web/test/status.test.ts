@@ -125,6 +125,19 @@ test("a frozen mirror is stale after 30 s, and only a voter then asks a replica"
   assert.equal((await pollStatus("voter")).summary, "live voting");
 });
 
+test("a watcher stays with a mirror that fails for less than 30 s", async (context) => {
+  let isFailing = false;
+  const { mock, pollStatus } = startWatcher(context, undefined, (): object =>
+    isFailing ? {} : mock.buildStatusFile(0),
+  );
+  await pollStatus();
+  isFailing = true;
+  for (const expectedCount of [1, 1, 1, 2]) {
+    const { condition, sourceIndexes } = await pollStatus();
+    assert.deepEqual([condition, sourceIndexes.length], ["live", expectedCount]);
+  }
+});
+
 test("a mirror that replays with a delay is never live", async (context) => {
   const { mock, pollStatus } = startWatcher(context, undefined, () => mock.buildStatusFile(0));
   mock.getTimeMs = () => Date.now() - 600_000;

@@ -56,12 +56,14 @@ export class StatusWatcher {
   }
 
   private async askMirrors(mirrors: ReplicaPool): Promise<StatusView["condition"]> {
-    let condition: StatusView["condition"] = "disconnected";
+    let hasValidFile = false;
     await this.pollSources(mirrors, ({ status }) => {
-      condition = this.isCurrent(status) ? "live" : "unconfirmed";
-      return condition === "live";
+      hasValidFile = true;
+      return this.isCurrent(status);
     });
-    return condition;
+    // A mirror passes on the files of faulty replicas too, and its next one may be valid again.
+    if (this.isCurrent(this.status)) return "live";
+    return hasValidFile ? "unconfirmed" : "disconnected";
   }
 
   private async askReplicas(): Promise<StatusView["condition"]> {

@@ -109,9 +109,7 @@ export async function resolveConnection(): Promise<Connection | undefined> {
     "the link's election id is not 64 hexadecimal digits",
   );
   const { manifest, clockOffsetMs } = host;
-  const statusUrls = parseReplicaUrls(
-    host.status_urls?.map((url) => new URL(url, location.href).href) ?? [],
-  );
+  const statusUrls = parseReplicaUrls(host.status_urls ?? []);
   return electionId && replicaUrls
     ? { electionId, replicaUrls, statusUrls, manifest, clockOffsetMs }
     : undefined;

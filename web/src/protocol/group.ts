@@ -1,10 +1,20 @@
 /** NIST P-256 with the protocol's encodings of points and scalars. */
-import { p256 } from "@noble/curves/nist.js";
+import { weierstrass } from "@noble/curves/abstract/weierstrass.js";
 import { bytesToNumberBE } from "@noble/curves/utils.js";
 import { type ByteReader, requireCheck } from "./encoding";
 
-export const GENERATOR = p256.Point.BASE;
-export const SCALAR_FIELD = p256.Point.Fn;
+/** The library's own P-256 object would add ECDSA and DER to the page. */
+export const CURVE = weierstrass({
+  p: 0xffffffff00000001000000000000000000000000ffffffffffffffffffffffffn,
+  n: 0xffffffff00000000ffffffffffffffffbce6faada7179e84f3b9cac2fc632551n,
+  h: 1n,
+  a: 0xffffffff00000001000000000000000000000000fffffffffffffffffffffffcn,
+  b: 0x5ac635d8aa3a93e7b3ebbd55769886bc651d06b0cc53b0f63bce3c3e27d2604bn,
+  Gx: 0x6b17d1f2e12c4247f8bce6e563a440f277037d812deb33a0f4a13945d898c296n,
+  Gy: 0x4fe342e2fe1a7f9b8ee7eb4a7c0f9e162bce33576b315ececbb6406837bf51f5n,
+});
+export const GENERATOR = CURVE.BASE;
+export const SCALAR_FIELD = CURVE.Fn;
 export const POINT_BYTE_COUNT = 33;
 export type Point = typeof GENERATOR;
 
@@ -14,9 +24,9 @@ export function encodePoint(point: Point): Uint8Array {
 
 export function tryDecodePoint(bytes: Uint8Array): Point | undefined {
   if (bytes.length !== POINT_BYTE_COUNT) return undefined;
-  if (bytes.every((byte) => byte === 0)) return p256.Point.ZERO;
+  if (bytes.every((byte) => byte === 0)) return CURVE.ZERO;
   try {
-    return p256.Point.fromBytes(bytes);
+    return CURVE.fromBytes(bytes);
   } catch {
     return undefined;
   }

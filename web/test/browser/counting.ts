@@ -1,4 +1,5 @@
 import assert from "node:assert/strict";
+import { runCommand } from "./cluster";
 import type { Fixture } from "./fixture";
 import { alterSignedStatus } from "./altered-responses";
 import {
@@ -110,6 +111,10 @@ export function registerCountingTests({ cluster, testInBrowser }: Fixture): void
         (100 * firstCounts[0]!) / firstCounts.reduce((sum, count) => sum + count);
       const shownShare = Number.parseFloat(await page.locator(".bars strong").first().innerText());
       assert.ok(Math.abs(shownShare - expectedShare) < 0.06, "shares must exclude blanks");
+
+      // One of the replicas that the command names is dead.
+      const [, ...auditArguments] = (await page.locator("pre").innerText()).split(" ");
+      assert.match(await runCommand(auditArguments), /The election is verified/);
     },
   );
 }

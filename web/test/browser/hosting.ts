@@ -40,8 +40,8 @@ export function registerHostingTests({ cluster, testInBrowser }: Fixture): void 
     const requests: URL[] = [];
     page.on("request", (request) => requests.push(new URL(request.url())));
     const headers = (await page.goto(replicaUrls[0]!))!.headers();
-    assert.equal(headers["content-encoding"], "gzip");
-    assert.ok(Number(headers["content-length"]) < 150_000);
+    assert.equal(headers["content-encoding"], "br");
+    assert.ok(Number(headers["content-length"]) < 75_000);
     assert.match(
       headers["content-security-policy"]!,
       /^default-src 'none'; script-src 'sha256-[^' ]+';/,

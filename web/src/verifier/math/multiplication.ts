@@ -1,7 +1,6 @@
 /** Pippenger's multi-scalar multiplication with batched affine additions, in variable time. */
 import { FpInvertBatch } from "@noble/curves/abstract/modular.js";
-import { p256 } from "@noble/curves/nist.js";
-import { type Point, SCALAR_FIELD } from "../../protocol/group";
+import { CURVE, type Point, SCALAR_FIELD } from "../../protocol/group";
 import { BASE_FIELD, IDENTITY } from "./points";
 
 /** The product of a scalar, which may be negative or unreduced, and a point. */
@@ -76,7 +75,7 @@ export function sumTerms(terms: Term[]): Point {
   );
   reduceLists(addends);
   return addends.reduceRight(
-    (sum, [addend]) => (addend ? sum.double().add(p256.Point.fromAffine(addend)) : sum.double()),
+    (sum, [addend]) => (addend ? sum.double().add(CURVE.fromAffine(addend)) : sum.double()),
     IDENTITY,
   );
 }

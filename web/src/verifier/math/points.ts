@@ -1,11 +1,10 @@
 /** Decoding in bulk. OpenSSL decompresses a point three times as fast as BigInt arithmetic does. */
 import { ECDH } from "node:crypto";
-import { p256 } from "@noble/curves/nist.js";
 import { ByteReader, requireCheck } from "../../protocol/encoding";
-import { type Point, POINT_BYTE_COUNT } from "../../protocol/group";
+import { CURVE, type Point, POINT_BYTE_COUNT } from "../../protocol/group";
 
-export const IDENTITY = p256.Point.ZERO;
-export const BASE_FIELD = p256.Point.Fp;
+export const IDENTITY = CURVE.ZERO;
+export const BASE_FIELD = CURVE.Fp;
 
 export function tryDecompressPoint(bytes: Uint8Array): Point | undefined {
   if (bytes.every((byte) => byte === 0)) return IDENTITY;
@@ -15,7 +14,7 @@ export function tryDecompressPoint(bytes: Uint8Array): Point | undefined {
   } catch {
     return undefined;
   }
-  return p256.Point.fromAffine({
+  return CURVE.fromAffine({
     x: BigInt(`0x${digits.slice(2, 66)}`),
     y: BigInt(`0x${digits.slice(66)}`),
   });

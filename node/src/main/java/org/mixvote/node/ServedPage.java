@@ -4,6 +4,7 @@ import io.vertx.core.Vertx;
 import java.io.IOException;
 import java.net.URI;
 import java.time.Duration;
+import java.util.Arrays;
 import java.util.Optional;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
@@ -11,11 +12,13 @@ import org.mixvote.common.Hash;
 import org.mixvote.common.MalformedDataException;
 import org.mixvote.common.VerificationException;
 import org.mixvote.election.json.Json;
+import org.mixvote.replica.page.Brotli;
 import org.mixvote.replica.page.VotingPage;
 import org.mixvote.transport.Futures;
 import org.mixvote.transport.VertxFactory;
 import org.mixvote.transport.http.HttpEndpoint;
 import org.mixvote.transport.http.HttpStatusException;
+import org.mixvote.transport.http.Response;
 
 /**
  * What a host gives to a voter's browser.
@@ -35,8 +38,9 @@ public record ServedPage(Hash pageHash, Optional<Hash> electionId) {
     String query = pageUrl.getRawQuery() == null ? "" : "?" + pageUrl.getRawQuery();
     Vertx vertx = VertxFactory.createVertx(1);
     try (HttpEndpoint host = HttpEndpoint.open(vertx, pageUrl.resolve("/"))) {
-      return new ServedPage(
-          Hash.compute(fetchFile(host, path + query)), fetchElectionId(host, path));
+      byte[] page = fetchFile(host, path + query);
+      requireEqualBrotliCopy(host, path + query, page);
+      return new ServedPage(Hash.compute(page), fetchElectionId(host, path));
     } catch (HttpStatusException refusal) {
       throw new IOException(pageUrl + ": " + refusal.getMessage(), refusal);
     } finally {
@@ -62,6 +66,20 @@ public record ServedPage(Hash pageHash, Optional<Hash> electionId) {
 
   public String describeElection() {
     return electionId.map(id -> "election " + id).orElse("no election.json with an election_id");
+  }
+
+  /** Browsers prefer this coding, for which a static host has a file of its own. */
+  private static void requireEqualBrotliCopy(HttpEndpoint host, String path, byte[] page)
+      throws IOException {
+    Response response =
+        Futures.await(host.getEncoded(path, Brotli.CODING, VotingPage.MAXIMUM_BYTE_COUNT, TIMEOUT));
+    boolean isEncoded =
+        response.getHeader("content-encoding").filter(Brotli.CODING::equals).isPresent();
+    if (!Arrays.equals(
+        isEncoded ? Brotli.decodePage(response.getBody()) : response.getBody(), page)) {
+      throw new VerificationException(
+          "page.hash", "the host serves another page to clients that accept Brotli");
+    }
   }
 
   private static Optional<Hash> fetchElectionId(HttpEndpoint host, String pagePath)

@@ -16,6 +16,7 @@ import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
@@ -63,6 +64,7 @@ class CollectedAnswersTest {
       BallotReceipt receipt = LocalElection.saveBallot(client, local.buildBallot(client, 7, 1));
 
       assertCollectsStatements(collector, identity, receipt);
+      waitUntil(() -> countCollectedLookups(collector, 40), count -> count == 40);
       LogStatus voting =
           waitForStatus(collector, identity, status -> status.turnout().voterCount() == 1);
       assertThat(voting.phase()).isEqualTo("voting");
@@ -166,6 +168,23 @@ class CollectedAnswersTest {
                 .getBody())
         .asString(UTF_8)
         .isEqualTo("{\"time_ms\":" + credential.getBallotTimeMs().orElseThrow() + "}");
+  }
+
+  /** Sends concurrent lookups, which share batches, and counts those with a peer's statement. */
+  private static long countCollectedLookups(HttpEndpoint collector, int lookupCount) {
+    List<CompletableFuture<Boolean>> lookups =
+        IntStream.range(0, lookupCount)
+            .mapToObj(
+                index ->
+                    collector
+                        .get(
+                            "/v1/credentials/" + index + "?collect=true",
+                            MAXIMUM_BYTE_COUNT,
+                            TIMEOUT)
+                        .thenApply(response -> AnswerBody.fromResponse(response).peerStatements())
+                        .handle((statements, _) -> statements != null && statements.size() == 1))
+            .toList();
+    return lookups.stream().filter(CompletableFuture::join).count();
   }
 
   private static void assertRefusesAlteredStatus(SignedStatus signed, LogIdentity identity) {

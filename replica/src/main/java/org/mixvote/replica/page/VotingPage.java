@@ -3,14 +3,21 @@ package org.mixvote.replica.page;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.io.IOException;
+import java.io.InputStream;
 import java.net.URI;
+import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Instant;
 import java.time.ZoneOffset;
-import java.time.ZonedDateTime;
 import java.time.format.DateTimeFormatter;
+import java.util.Arrays;
 import java.util.Base64;
 import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Supplier;
@@ -20,7 +27,6 @@ import java.util.stream.Collectors;
 import org.mixvote.common.Hash;
 import org.mixvote.common.MalformedDataException;
 import org.mixvote.election.json.DocumentFiles;
-import org.mixvote.election.json.Json;
 import org.mixvote.election.manifest.Manifest;
 import org.mixvote.transport.http.CompressedDocument;
 import org.mixvote.transport.http.RequestLimit;
@@ -40,18 +46,21 @@ public final class VotingPage {
       Pattern.compile("(?s)<(script|style)[^>]*>(.*?)</\\1>");
   private static final int MAXIMUM_REQUEST_COUNT = 4096;
   private static final int MAXIMUM_REQUEST_COUNT_PER_CLIENT = 64;
-  private static final int FORMAT_VERSION = 1;
+  private static final DateTimeFormatter DATE_FORMAT =
+      DateTimeFormatter.ofPattern("EEE, dd MMM yyyy HH:mm:ss 'GMT'", Locale.US)
+          .withZone(ZoneOffset.UTC);
+  private static final String FILE_NAME = "index.html";
+  private static final String BROTLI_SUFFIX = ".br";
 
-  private record HostConfiguration(
-      int formatVersion, Hash electionId, List<String> replicas, String manifest) {}
-
-  private record ServedConfiguration(List<URI> replicaUrls, CompressedDocument document) {}
+  private record ServedConfiguration(
+      List<URI> replicaUrls, CompressedDocument document, String policy) {}
 
   private final byte[] html;
   private final CompressedDocument document;
+  private final Optional<Response> brotliResponse;
   private final String policyWithoutConnectSources;
 
-  private VotingPage(byte[] html) {
+  private VotingPage(byte[] html, Path brotliFile) {
     Matcher policy = POLICY_ELEMENT.matcher(new String(html, UTF_8));
     if (!policy.find()) {
       throw new MalformedDataException(
@@ -59,17 +68,23 @@ public final class VotingPage {
     }
     verifyInlineElements(new String(html, UTF_8), policy.group(1));
     this.html = html;
-    // Whoever serves the page can read choices, so only the voter's own cache may store it.
-    document =
-        new CompressedDocument(
-            Response.of(200, "text/html; charset=utf-8", html)
-                .withHeader("cross-origin-opener-policy", "same-origin")
-                .withHeader("cache-control", "private, no-cache, no-transform"));
+    document = new CompressedDocument(createResponse(html));
+    brotliResponse =
+        readBrotliCopy(brotliFile, html)
+            .map(
+                bytes ->
+                    createResponse(bytes)
+                        .withHeader("content-encoding", Brotli.CODING)
+                        .withHeader("vary", "accept-encoding")
+                        .withEntityTag());
     policyWithoutConnectSources = policy.group(1);
   }
 
+  /** Also reads the compressed copy {@code FILE.br}, if it holds the same page. */
   public static VotingPage read(Path file) throws IOException {
-    return DocumentFiles.readDocument(file, MAXIMUM_BYTE_COUNT, VotingPage::new);
+    Path brotliFile = file.resolveSibling(file.getFileName() + BROTLI_SUFFIX);
+    return DocumentFiles.readDocument(
+        file, MAXIMUM_BYTE_COUNT, html -> new VotingPage(html, brotliFile));
   }
 
   public byte[] toBytes() {
@@ -80,31 +95,49 @@ public final class VotingPage {
     return Hash.compute(html);
   }
 
+  /** Returns the files of a static host by name, each with its compressed copies. */
+  public Map<String, byte[]> buildFiles(PageConfiguration configuration) {
+    Map<String, byte[]> files = new TreeMap<>();
+    Map.of(FILE_NAME, toBytes(), PageConfiguration.FILE_NAME, configuration.toJson())
+        .forEach(
+            (name, bytes) -> {
+              files.put(name, bytes);
+              files.put(name + ".gz", CompressedDocument.compressBytes(bytes));
+            });
+    brotliResponse.ifPresent(
+        response -> files.put(FILE_NAME + BROTLI_SUFFIX, response.getBody().clone()));
+    return files;
+  }
+
   /** Serves the page, restricted to {@code replicaUrls}, and the file that names them to it. */
   public void addRoutes(Router router, Manifest manifest, Supplier<List<URI>> replicaUrls) {
-    RouteHandler pageHandler =
-        request -> {
-          String policy = buildPolicy(replicaUrls.get());
-          return CompletableFuture.completedFuture(
-              document.selectResponse(request).withHeader("content-security-policy", policy));
-        };
-    AtomicReference<ServedConfiguration> served =
+    AtomicReference<ServedConfiguration> cache =
         new AtomicReference<>(buildConfiguration(manifest, List.of()));
-    RouteHandler configurationHandler =
-        request -> {
+    Supplier<ServedConfiguration> configuration =
+        () -> {
           List<URI> urls = replicaUrls.get();
-          ServedConfiguration configuration =
-              served.updateAndGet(
-                  previous ->
-                      previous.replicaUrls().equals(urls)
-                          ? previous
-                          : buildConfiguration(manifest, urls));
-          // The page judges a status's age by its host's clock.
-          String date =
-              DateTimeFormatter.RFC_1123_DATE_TIME.format(ZonedDateTime.now(ZoneOffset.UTC));
-          return CompletableFuture.completedFuture(
-              configuration.document().selectResponse(request).withHeader("date", date));
+          return cache.updateAndGet(
+              previous ->
+                  previous.replicaUrls().equals(urls)
+                      ? previous
+                      : buildConfiguration(manifest, urls));
         };
+    RouteHandler pageHandler =
+        request ->
+            CompletableFuture.completedFuture(
+                brotliResponse
+                    .filter(_ -> Brotli.isAccepted(request.getHeader("accept-encoding").orElse("")))
+                    .orElseGet(() -> document.selectResponse(request))
+                    .withHeader("content-security-policy", configuration.get().policy()));
+    // The page judges a status's age by its host's clock.
+    RouteHandler configurationHandler =
+        request ->
+            CompletableFuture.completedFuture(
+                configuration
+                    .get()
+                    .document()
+                    .selectResponse(request)
+                    .withHeader("date", DATE_FORMAT.format(Instant.now())));
     RequestLimit limit =
         new RequestLimit("voting_page", MAXIMUM_REQUEST_COUNT, MAXIMUM_REQUEST_COUNT_PER_CLIENT);
     router
@@ -113,18 +146,30 @@ public final class VotingPage {
         .addGet("/election.json", limit, configurationHandler);
   }
 
-  private static ServedConfiguration buildConfiguration(Manifest manifest, List<URI> replicaUrls) {
-    HostConfiguration configuration =
-        new HostConfiguration(
-            FORMAT_VERSION,
-            manifest.getElectionId(),
-            replicaUrls.stream().map(URI::toString).toList(),
-            new String(manifest.toBytes(), UTF_8));
+  private ServedConfiguration buildConfiguration(Manifest manifest, List<URI> replicaUrls) {
+    PageConfiguration configuration = new PageConfiguration(manifest, replicaUrls, List.of());
     return new ServedConfiguration(
         replicaUrls,
         new CompressedDocument(
-            Response.ofJson(Json.encodePretty(configuration))
-                .withHeader("cache-control", "no-store")));
+            Response.ofJson(configuration.toJson()).withHeader("cache-control", "no-store")),
+        policyWithoutConnectSources + "; " + configuration.formatPolicy());
+  }
+
+  /** Whoever serves the page can read choices, so only the voter's own cache may store it. */
+  private static Response createResponse(byte[] body) {
+    return Response.of(200, "text/html; charset=utf-8", body)
+        .withHeader("cross-origin-opener-policy", "same-origin")
+        .withHeader("cache-control", "private, no-cache, no-transform");
+  }
+
+  /** The copy only saves bandwidth, so one that is absent, damaged or outdated is not used. */
+  private static Optional<byte[]> readBrotliCopy(Path file, byte[] html) {
+    try (InputStream stream = Files.newInputStream(file)) {
+      byte[] bytes = stream.readNBytes(MAXIMUM_BYTE_COUNT);
+      return Arrays.equals(Brotli.decodePage(bytes), html) ? Optional.of(bytes) : Optional.empty();
+    } catch (IOException _) {
+      return Optional.empty();
+    }
   }
 
   /** A browser ignores a script or style whose hash is not in {@code policy}. */
@@ -143,14 +188,5 @@ public final class VotingPage {
       throw new MalformedDataException(
           "the voting page is damaged: a script or style does not match its content security policy; copy the page again");
     }
-  }
-
-  private String buildPolicy(List<URI> replicaUrls) {
-    String origins =
-        replicaUrls.stream()
-            .map(url -> url.getScheme() + "://" + url.getRawAuthority())
-            .collect(Collectors.joining(" "));
-    return "%s; connect-src 'self' %s; frame-ancestors 'none'"
-        .formatted(policyWithoutConnectSources, origins);
   }
 }

@@ -32,7 +32,8 @@ public final class CompressedDocument {
         : plainResponse;
   }
 
-  private static byte[] compressBytes(byte[] bytes) {
+  /** Compresses {@code bytes} with gzip. */
+  public static byte[] compressBytes(byte[] bytes) {
     ByteArrayOutputStream compressed = new ByteArrayOutputStream();
     try (OutputStream stream = new GZIPOutputStream(compressed)) {
       stream.write(bytes);

@@ -186,6 +186,18 @@ public final class HttpEndpoint implements AutoCloseable {
         /* extendsTimeout= */ false);
   }
 
+  /** Like {@link #get}, but accepts {@code coding}, which the caller decodes. */
+  public CompletableFuture<Response> getEncoded(
+      String path, String coding, int maximumResponseByteCount, Duration timeout) {
+    return sendRequest(
+        new RequestOptions().setMethod(HttpMethod.GET).putHeader("accept-encoding", coding),
+        path,
+        new byte[0],
+        maximumResponseByteCount,
+        timeout,
+        /* extendsTimeout= */ false);
+  }
+
   /** Like {@link #get}, but the response has a {@link TransferDeadline}. */
   public CompletableFuture<Response> downloadResource(
       String path, int maximumResponseByteCount, Duration timeout) {
@@ -238,7 +250,6 @@ public final class HttpEndpoint implements AutoCloseable {
         .replaceAll(match -> URLEncoder.encode(match.group(), StandardCharsets.UTF_8));
   }
 
-  @SuppressWarnings("ReachabilityFenceUsage")
   private CompletableFuture<Response> sendRequest(
       HttpMethod method,
       String path,
@@ -246,13 +257,28 @@ public final class HttpEndpoint implements AutoCloseable {
       int maximumResponseByteCount,
       Duration timeout,
       boolean extendsTimeout) {
+    return sendRequest(
+        new RequestOptions().setMethod(method),
+        path,
+        body,
+        maximumResponseByteCount,
+        timeout,
+        extendsTimeout);
+  }
+
+  @SuppressWarnings("ReachabilityFenceUsage")
+  private CompletableFuture<Response> sendRequest(
+      RequestOptions options,
+      String path,
+      byte[] body,
+      int maximumResponseByteCount,
+      Duration timeout,
+      boolean extendsTimeout) {
     URI baseUrl = getBaseUrl();
-    RequestOptions options =
-        new RequestOptions()
-            .setHost(baseUrl.getHost())
-            .setPort(baseUrl.getPort() < 0 ? null : baseUrl.getPort())
-            .setMethod(method)
-            .setURI(encodeNonAscii(basePath + path));
+    options
+        .setHost(baseUrl.getHost())
+        .setPort(baseUrl.getPort() < 0 ? null : baseUrl.getPort())
+        .setURI(encodeNonAscii(basePath + path));
     CompletableFuture<Response> response =
         new ClientExchange(baseUrl, options, maximumResponseByteCount, extendsTimeout, progress)
             .start(context, client, body, timeout);
