@@ -54,6 +54,14 @@ test("a voter who has a ballot gets its time and receipt from one replica", asyn
   assert.deepEqual(listReplicas(), [0, 0]);
 });
 
+test("a replica that hosts the page is asked first", async (context) => {
+  Object.assign(globalThis, { location: { origin: URLS[4] } });
+  context.after(() => Object.assign(globalThis, { location: undefined }));
+  const { castVote, listReplicas } = startVoter(context);
+  await castVote();
+  assert.deepEqual(listReplicas(), [4, 4, 4]);
+});
+
 test("replicas that collect nothing cost a lookup f + 1 requests", async (context) => {
   const { mock, board, runUntilSettled, listReplicas } = startVoter(context);
   mock.selectPeers = () => [];

@@ -61,6 +61,7 @@ export function registerStaticHostTests({ cluster, testInBrowser }: Fixture): vo
 
       const voter = cluster.getVoter(7);
       await page.goto(`${firstHost.origin}/${new URL(voter.url).hash}`);
+      await waitForText(page, "Enter your voting codes");
       await firstHost.killHost();
       await mirror.killHost();
       await clickButton(page, "Continue");

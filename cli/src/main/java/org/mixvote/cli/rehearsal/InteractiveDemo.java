@@ -72,6 +72,7 @@ final class InteractiveDemo {
             sizing.replicaCount(),
             sizing.mixerCount());
     Files.write(directory.getVotingPageFile(), page.toBytes());
+    page.writeBrotliCopy(directory.getVotingPageFile());
     Vertx vertx = VertxFactory.createVertx(1);
     try (LocalDeployment deployment =
         RehearsalOptions.createDeployment(election, directory, sizing, progress)) {

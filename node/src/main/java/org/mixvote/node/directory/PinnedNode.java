@@ -18,6 +18,7 @@ import org.mixvote.election.json.DocumentFiles;
 import org.mixvote.election.json.Json;
 import org.mixvote.election.participant.Role;
 import org.mixvote.election.participant.TrusteeId;
+import org.mixvote.replica.page.VotingPage;
 
 /**
  * What {@code init} records in a data directory. It holds no secret.
@@ -64,6 +65,9 @@ public record PinnedNode(
       if (copyName.isPresent()) {
         DurableFiles.writeFile(
             directory.resolve(copyName.get()), output -> Files.copy(file.getValue(), output));
+        if (file.getKey() == NodeFile.VOTING_PAGE) {
+          VotingPage.read(file.getValue()).writeBrotliCopy(directory.resolve(copyName.get()));
+        }
       }
       if (isRereadable(file.getValue())) {
         files.put(file.getKey(), copyName.orElse(file.getValue().toAbsolutePath().toString()));

@@ -24,6 +24,7 @@ import java.util.function.Supplier;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
+import org.mixvote.common.DurableFiles;
 import org.mixvote.common.Hash;
 import org.mixvote.common.MalformedDataException;
 import org.mixvote.election.json.DocumentFiles;
@@ -82,9 +83,15 @@ public final class VotingPage {
 
   /** Also reads the compressed copy {@code FILE.br}, if it holds the same page. */
   public static VotingPage read(Path file) throws IOException {
-    Path brotliFile = file.resolveSibling(file.getFileName() + BROTLI_SUFFIX);
     return DocumentFiles.readDocument(
-        file, MAXIMUM_BYTE_COUNT, html -> new VotingPage(html, brotliFile));
+        file, MAXIMUM_BYTE_COUNT, html -> new VotingPage(html, getBrotliFile(file)));
+  }
+
+  /** Writes the compressed copy, if there is one, beside the copy {@code pageFile} of this page. */
+  public void writeBrotliCopy(Path pageFile) throws IOException {
+    if (brotliResponse.isPresent()) {
+      DurableFiles.writeFile(getBrotliFile(pageFile), brotliResponse.get().getBody());
+    }
   }
 
   public byte[] toBytes() {
@@ -160,6 +167,10 @@ public final class VotingPage {
     return Response.of(200, "text/html; charset=utf-8", body)
         .withHeader("cross-origin-opener-policy", "same-origin")
         .withHeader("cache-control", "private, no-cache, no-transform");
+  }
+
+  private static Path getBrotliFile(Path pageFile) {
+    return pageFile.resolveSibling(pageFile.getFileName() + BROTLI_SUFFIX);
   }
 
   /** The copy only saves bandwidth, so one that is absent, damaged or outdated is not used. */
