@@ -24,7 +24,7 @@ import picocli.CommandLine.Parameters;
     description = "Run scenario definitions and check their expectations.",
     showDefaultValues = true)
 public final class RunSuiteCommand implements Callable<Integer> {
-  /** Each scenario, and each twin, reserves a block of loopback ports, of which there are few. */
+  /** Each scenario starts a JVM for every node. */
   private static final int MAXIMUM_PARALLELISM = 12;
 
   @Option(names = "--definitions", required = true, hidden = true)
