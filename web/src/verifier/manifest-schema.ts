@@ -169,6 +169,7 @@ const MANIFEST = v.object({
           v.object({ proof: v.literal("terelius-wikstrom") }),
         ]),
       ),
+      allowance_ms: v.exactOptional(TIMEOUT),
       embargo_time: v.exactOptional(OFFSET_TIME),
     }),
   ),

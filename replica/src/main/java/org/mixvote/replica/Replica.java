@@ -34,8 +34,8 @@ import org.mixvote.replica.api.TransferThrottle;
 import org.mixvote.replica.data.DataService;
 import org.mixvote.replica.duty.CertifiedViews;
 import org.mixvote.replica.duty.HeartbeatRoute;
+import org.mixvote.replica.duty.LeasePolicy;
 import org.mixvote.replica.duty.LocalBoard;
-import org.mixvote.replica.duty.MixerExtensions;
 import org.mixvote.replica.duty.ReplicaDuties;
 import org.mixvote.replica.peer.PeerReplicas;
 import org.mixvote.replica.status.RecentSnapshots;
@@ -210,10 +210,13 @@ public final class Replica implements AutoCloseable {
     // A fork can halt the board, which then certifies no further checkpoint.
     vertx.setPeriodic(
         FORK_CHECK_INTERVAL_MS, _ -> forkAlarm.recordObservations(monitor.collectObservations()));
-    MixerExtensions extensions = HeartbeatRoute.createExtensions(manifest);
+    LeasePolicy leasePolicy = ReplicaDuties.createLeasePolicy(manifest);
     StatusReporter reporter =
         new StatusReporter(
-            configuration.getReplicaIndex(), turnoutHistory, monitor, extensions::canExtendWait);
+            configuration.getReplicaIndex(),
+            turnoutHistory,
+            monitor,
+            leasePolicy::isAwaitedWhileAbsent);
     PeerReplicas peers = new PeerReplicas(vertx, manifest, configuration.addresses(), key);
     resources.addResource(peers);
     ReplicaApi api = createApi(board, state, finalLog, forkAlarm, reporter, peers);
@@ -239,7 +242,7 @@ public final class Replica implements AutoCloseable {
             "/v1/entries",
             handler -> postponements.decorateHandler(handler, configuration.getReplicaIndex()));
     data.getRelay().addRoutes(api.getNodeRouter(), decorator.trustee().relay());
-    HeartbeatRoute.addRoute(api.getNodeRouter(), manifest, extensions);
+    HeartbeatRoute.addRoute(api.getNodeRouter(), manifest, leasePolicy.getHeartbeats());
     decorator.nodeRoutes().accept(api.getNodeRouter());
     PublicListener listener = startPublicListener(vertx, api, clock);
     startNodeListener(vertx, api);
@@ -254,7 +257,7 @@ public final class Replica implements AutoCloseable {
             key,
             getTrusteeDirectory(directory),
             localBoard,
-            extensions,
+            leasePolicy,
             decorator.trustee());
     resources.addResource(duties);
     var _ = board.awaitFork().thenAccept(duties.getTrustee()::raiseAlarm);
@@ -269,7 +272,7 @@ public final class Replica implements AutoCloseable {
         duties.getTrustee(),
         directory,
         new ReplicaAdmin(
-            board, finalLog, forkAlarm, data, status, extensions, listener, configuration));
+            board, finalLog, forkAlarm, data, status, leasePolicy, listener, configuration));
     LOGGER.info(
         "replica {} of election {} serves {}",
         configuration.getReplicaIndex(),

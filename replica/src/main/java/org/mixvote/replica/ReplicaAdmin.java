@@ -13,7 +13,7 @@ import org.mixvote.common.Directories;
 import org.mixvote.election.participant.TrusteeId;
 import org.mixvote.replica.api.FinalLog;
 import org.mixvote.replica.data.DataService;
-import org.mixvote.replica.duty.MixerExtensions;
+import org.mixvote.replica.duty.LeasePolicy;
 import org.mixvote.replica.status.Availability;
 import org.mixvote.replica.status.BoardMetrics;
 import org.mixvote.replica.status.ReplicaClocks;
@@ -40,7 +40,7 @@ public final class ReplicaAdmin implements AdminExtension {
   private final ForkAlarm forkAlarm;
   private final DataService data;
   private final Supplier<ElectionStatus> statusSource;
-  private final MixerExtensions extensions;
+  private final LeasePolicy leasePolicy;
   private final PublicListener publicListener;
   private final ReplicaConfiguration configuration;
 
@@ -50,7 +50,7 @@ public final class ReplicaAdmin implements AdminExtension {
       ForkAlarm forkAlarm,
       DataService data,
       Supplier<ElectionStatus> statusSource,
-      MixerExtensions extensions,
+      LeasePolicy leasePolicy,
       PublicListener publicListener,
       ReplicaConfiguration configuration) {
     this.board = board;
@@ -58,7 +58,7 @@ public final class ReplicaAdmin implements AdminExtension {
     this.forkAlarm = forkAlarm;
     this.data = data;
     this.statusSource = statusSource;
-    this.extensions = extensions;
+    this.leasePolicy = leasePolicy;
     this.publicListener = publicListener;
     this.configuration = configuration;
   }
@@ -73,7 +73,7 @@ public final class ReplicaAdmin implements AdminExtension {
 
   @Override
   public boolean canExtendWait(TrusteeId mixer) {
-    return extensions.canExtendWait(mixer);
+    return leasePolicy.isAwaitedWhileAbsent(mixer);
   }
 
   @Override

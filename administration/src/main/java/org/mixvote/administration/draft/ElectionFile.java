@@ -60,6 +60,7 @@ public record ElectionFile(ElectionDraft draft, ZoneId openingZone, ZoneId closi
           "embargo_time",
           "shuffle_proof",
           "round_limit",
+          "allowance_ms",
           "questions",
           "helpline",
           "translations",
@@ -141,6 +142,9 @@ public record ElectionFile(ElectionDraft draft, ZoneId openingZone, ZoneId closi
             .orElse(cascade),
         defaults.verifiableShares(),
         parseShuffleSettings(root),
+        root.findField("allowance_ms")
+            .map(value -> (long) value.toInteger(0, Integer.MAX_VALUE))
+            .orElse(null),
         root.findField("embargo_time")
             .map(value -> parseTime(value).toOffsetDateTime())
             .orElse(null));

@@ -1,13 +1,17 @@
 package org.mixvote.election.manifest;
 
+import java.util.OptionalLong;
+
 /**
- * The parameters of the cascade's schedule, for either manifest version.
+ * The parameters of the cascade's schedule, for every manifest version.
  *
  * @param microsecondsPerBallot what each ballot adds to a first turn, and twice to a second
  * @param maximumDoublingCount how often turns after the second double
  * @param maximumUndecidedCount the number of undecided shuffles at which no lease is granted
  * @param expiresByTick whether a tick ends a lease, instead of a quorum's {@code Overdue} entries
  * @param isGraceShared whether absent mixers share one grace, which runs only between steps
+ * @param allowanceMs how long a running mixer may hold its first two turns together; if absent, it
+ *     has the extension budget of earlier versions instead
  */
 public record CascadeRules(
     long firstTurnMs,
@@ -20,7 +24,11 @@ public record CascadeRules(
     long commitmentLeadMs,
     boolean expiresByTick,
     boolean isGraceShared,
-    boolean allowsWaivers) {
+    boolean allowsWaivers,
+    OptionalLong allowanceMs) {
+  /** The last turn of a trustee whose committee has reached its shuffle floor. */
+  public static final int LAST_REGULAR_TURN = 2;
+
   /** As a multiple of the first and second turn together. */
   private static final int EXTENSION_BUDGET_FACTOR = 32;
 
@@ -40,10 +48,11 @@ public record CascadeRules(
         /* commitmentLeadMs= */ 0,
         /* expiresByTick= */ true,
         /* isGraceShared= */ true,
-        /* allowsWaivers= */ false);
+        /* allowsWaivers= */ false,
+        /* allowanceMs= */ OptionalLong.empty());
   }
 
-  static CascadeRules of(CascadeSettings settings, Timeouts timeouts) {
+  static CascadeRules of(CascadeSettings settings, Timeouts timeouts, OptionalLong allowanceMs) {
     return new CascadeRules(
         settings.firstTurnMs(),
         settings.secondTurnMs(),
@@ -55,12 +64,21 @@ public record CascadeRules(
         settings.commitmentLeadMs(),
         /* expiresByTick= */ false,
         /* isGraceShared= */ false,
-        /* allowsWaivers= */ true);
+        /* allowsWaivers= */ true,
+        allowanceMs);
   }
 
   /** Returns how long replicas wait in all, beyond its turns and grace, for a running mixer. */
   public long computeExtensionBudgetMs() {
     return EXTENSION_BUDGET_FACTOR * (firstTurnMs + secondTurnMs);
+  }
+
+  /** Returns how long one running mixer can delay the count, first absent and then leased. */
+  public long computeLongestMixerDelayMs() {
+    return graceMs
+        + firstTurnMs
+        + secondTurnMs
+        + (allowanceMs.isPresent() ? 2 * allowanceMs.getAsLong() : computeExtensionBudgetMs());
   }
 
   /** Returns the duration of {@code turn}, from 1. A waiver adds the first turn to the second. */

@@ -21,6 +21,15 @@ public record CascadeSettings(
 
   private static final double BASE_ROLL_SIZE = 4_000_000;
 
+  /** Shared among the mixers that can stall without stopping the count. */
+  private static final long TOTAL_ALLOWANCE_MS = 1_056_000;
+
+  /**
+   * 1.5 times the modelled step of the minimum machine when its predecessor and relays withhold
+   * everything.
+   */
+  private static final long MINIMUM_ALLOWANCE_MS = 90_000;
+
   public CascadeSettings {
     requireRange("first_turn_ms", firstTurnMs, 1, Timeouts.MAXIMUM_MS);
     requireRange("second_turn_ms", secondTurnMs, 1, Timeouts.MAXIMUM_MS);
@@ -40,6 +49,16 @@ public record CascadeSettings(
         scaleTime(secondTurnMs, factor),
         scaleTime(deadlineMs, factor),
         commitmentLeadMs);
+  }
+
+  /** Returns the default allowance, which grows with the turns, and so with the roll. */
+  public long computeDefaultAllowanceMs(Committee mixers) {
+    long baseMs =
+        Math.max(
+            MINIMUM_ALLOWANCE_MS,
+            TOTAL_ALLOWANCE_MS / Math.max(1, mixers.size() - mixers.shuffleFloor()));
+    return scaleTime(
+        baseMs, (double) (firstTurnMs + secondTurnMs) / (BASE.firstTurnMs + BASE.secondTurnMs));
   }
 
   private static long scaleTime(long timeMs, double factor) {

@@ -2,6 +2,7 @@ package org.mixvote.election.manifest;
 
 import java.time.OffsetDateTime;
 import java.util.Objects;
+import java.util.OptionalLong;
 import org.jspecify.annotations.Nullable;
 import org.mixvote.common.MalformedDataException;
 import org.mixvote.election.json.Constraints;
@@ -99,7 +100,12 @@ public record ElectionRules(
         /* requiresVerifiableShares= */ version >= THIRD_VERSION,
         Math.max(MINIMUM_OUTAGE_THRESHOLD_MS, timeouts.computeCoalitionTickGapMs(faultCount)),
         settings.suspensionWindowMs(),
-        CascadeRules.of(settings.cascade(), timeouts),
+        CascadeRules.of(
+            settings.cascade(),
+            timeouts,
+            version >= CURRENT_VERSION
+                ? OptionalLong.of(computeAllowanceMs(settings, document.mixerCommittee()))
+                : OptionalLong.empty()),
         version >= CURRENT_VERSION
             ? Objects.requireNonNull(settings.shuffle()).toScheme()
             : ShuffleScheme.TERELIUS_WIKSTROM,
@@ -107,5 +113,10 @@ public record ElectionRules(
         embargoTime == null ? 0 : embargoTime.toInstant().toEpochMilli(),
         /* allowsRevocations= */ settings.shuffle() != null,
         /* allowsCourtOrders= */ settings.shuffle() != null);
+  }
+
+  private static long computeAllowanceMs(RuleSettings settings, Committee mixers) {
+    return Objects.requireNonNullElseGet(
+        settings.allowanceMs(), () -> settings.cascade().computeDefaultAllowanceMs(mixers));
   }
 }

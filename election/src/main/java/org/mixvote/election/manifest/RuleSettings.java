@@ -16,6 +16,8 @@ import org.mixvote.common.MalformedDataException;
  * @param suspensionWindowMs the uptime after an outage in which the closing time suspends the polls
  * @param verifiableShares true from version 3, and absent in version 2
  * @param shuffle present from version 4
+ * @param allowanceMs if present, replaces the default of {@link CascadeRules#allowanceMs}; from
+ *     version 4
  * @param embargoTime if present, the time before which nothing is decrypted
  */
 public record RuleSettings(
@@ -24,6 +26,7 @@ public record RuleSettings(
     CascadeSettings cascade,
     @Nullable Boolean verifiableShares,
     @Nullable ShuffleSettings shuffle,
+    @Nullable Long allowanceMs,
     @Nullable OffsetDateTime embargoTime) {
   public static final long DEFAULT_SUSPENSION_WINDOW_MS = Duration.ofMinutes(15).toMillis();
 
@@ -33,6 +36,16 @@ public record RuleSettings(
     requireRange("suspension_window_ms", suspensionWindowMs, 1, Timeouts.MAXIMUM_MS);
     if (verifiableShares != null && !verifiableShares) {
       throw new MalformedDataException("verifiable_shares is false, expected true or no such key");
+    }
+    if (allowanceMs != null) {
+      requireRange(
+          "allowance_ms",
+          allowanceMs,
+          cascade.firstTurnMs() + cascade.secondTurnMs(),
+          Timeouts.MAXIMUM_MS);
+      if (shuffle == null) {
+        throw new MalformedDataException("rules with the key allowance_ms need shuffle");
+      }
     }
     if (shuffle != null && verifiableShares == null) {
       throw new MalformedDataException("rules with the key shuffle need verifiable_shares");
@@ -54,7 +67,8 @@ public record RuleSettings(
         CascadeSettings.BASE,
         /* verifiableShares= */ true,
         ShuffleSettings.BAYER_GROTH,
-        null);
+        /* allowanceMs= */ null,
+        /* embargoTime= */ null);
   }
 
   /** Returns the defaults of a rehearsal, whose ceremony steps can time out from now on. */
@@ -67,27 +81,45 @@ public record RuleSettings(
 
   public RuleSettings withKeyDeadline(OffsetDateTime value) {
     return new RuleSettings(
-        value, suspensionWindowMs, cascade, verifiableShares, shuffle, embargoTime);
+        value, suspensionWindowMs, cascade, verifiableShares, shuffle, allowanceMs, embargoTime);
   }
 
   public RuleSettings withSuspensionWindowMs(long value) {
-    return new RuleSettings(keyDeadline, value, cascade, verifiableShares, shuffle, embargoTime);
+    return new RuleSettings(
+        keyDeadline, value, cascade, verifiableShares, shuffle, allowanceMs, embargoTime);
   }
 
   public RuleSettings withEmbargoTime(OffsetDateTime value) {
     return new RuleSettings(
-        keyDeadline, suspensionWindowMs, cascade, verifiableShares, shuffle, value);
+        keyDeadline, suspensionWindowMs, cascade, verifiableShares, shuffle, allowanceMs, value);
   }
 
   public RuleSettings withCascade(CascadeSettings value) {
     return new RuleSettings(
-        keyDeadline, suspensionWindowMs, value, verifiableShares, shuffle, embargoTime);
+        keyDeadline,
+        suspensionWindowMs,
+        value,
+        verifiableShares,
+        shuffle,
+        allowanceMs,
+        embargoTime);
+  }
+
+  public RuleSettings withAllowanceMs(long value) {
+    return new RuleSettings(
+        keyDeadline, suspensionWindowMs, cascade, verifiableShares, shuffle, value, embargoTime);
   }
 
   /** Returns these settings in version 4, or in version 3 if {@code value} is null. */
   public RuleSettings withShuffle(@Nullable ShuffleSettings value) {
     return new RuleSettings(
-        keyDeadline, suspensionWindowMs, cascade, /* verifiableShares= */ true, value, embargoTime);
+        keyDeadline,
+        suspensionWindowMs,
+        cascade,
+        /* verifiableShares= */ true,
+        value,
+        allowanceMs,
+        embargoTime);
   }
 
   /** Checks the constraints between these settings and the rest of {@code document}. */

@@ -11,6 +11,7 @@ import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
+import java.util.OptionalLong;
 import java.util.Random;
 import java.util.function.UnaryOperator;
 import org.junit.jupiter.api.Test;
@@ -100,7 +101,19 @@ class ManifestTest {
     assertThat(manifest.getMinimumBallotCount()).isEqualTo(10);
     assertThat(manifest.getRevoteIntervalMs()).isEqualTo(10_000);
     CascadeRules cascade =
-        new CascadeRules(13_000, 19_000, 0, 5, 4, 30_000, 604_800_000, 0, false, false, true);
+        new CascadeRules(
+            13_000,
+            19_000,
+            0,
+            5,
+            4,
+            30_000,
+            604_800_000,
+            0,
+            false,
+            false,
+            true,
+            OptionalLong.of(1_056_000));
     RuleSettings defaults = RuleSettings.createDefault(TestElection.OPENING_TIME);
     long keyDeadlineMs = TestElection.OPENING_TIME.minusDays(2).toInstant().toEpochMilli();
     assertThat(election.createBuilder().setRuleSettings(defaults).build().getRules())
@@ -139,7 +152,19 @@ class ManifestTest {
         .startsWith("{\"format_version\":1,")
         .contains("\"grace_ms\":30000},\"replicas\":");
     CascadeRules cascade =
-        new CascadeRules(18_000, 36_000, 8, 3, 1, 30_000, Long.MAX_VALUE, 0, true, true, false);
+        new CascadeRules(
+            18_000,
+            36_000,
+            8,
+            3,
+            1,
+            30_000,
+            Long.MAX_VALUE,
+            0,
+            true,
+            true,
+            false,
+            OptionalLong.empty());
     assertThat(Manifest.decode(bytes).getRules())
         .isEqualTo(
             new ElectionRules(

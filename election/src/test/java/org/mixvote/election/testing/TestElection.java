@@ -231,6 +231,7 @@ public final class TestElection {
         CASCADE_WITH_DEADLINE.scaleTimes(20),
         verifiableShares,
         /* shuffle= */ null,
+        /* allowanceMs= */ null,
         /* embargoTime= */ null);
   }
 

@@ -1,7 +1,6 @@
 package org.mixvote.rehearsal.control;
 
 import java.time.Duration;
-import org.mixvote.election.manifest.CascadeRules;
 import org.mixvote.election.manifest.Manifest;
 
 /** How long a rehearsal waits without progress: in the key ceremony, in mixing, and otherwise. */
@@ -15,12 +14,7 @@ public record StallTimeouts(Duration base, Duration ceremony, Duration mixing) {
 
   /** Adds to {@code base} the time for which the election itself may wait for one node. */
   public static StallTimeouts createDefault(Duration base, Manifest manifest) {
-    CascadeRules rules = manifest.getRules().cascade();
-    long mixerWaitMs =
-        rules.graceMs()
-            + rules.firstTurnMs()
-            + rules.secondTurnMs()
-            + rules.computeExtensionBudgetMs();
+    long mixerWaitMs = manifest.getRules().cascade().computeLongestMixerDelayMs();
     return new StallTimeouts(
         base,
         base.plusMillis(CEREMONY_STEP_COUNT * manifest.getTimeouts().ceremonyTimeoutMs()),

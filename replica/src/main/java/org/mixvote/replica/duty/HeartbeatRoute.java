@@ -18,7 +18,7 @@ public final class HeartbeatRoute {
   private HeartbeatRoute() {}
 
   /** Creates the extensions of a replica that is starting. */
-  public static MixerExtensions createExtensions(Manifest manifest) {
+  static MixerExtensions createExtensions(Manifest manifest) {
     MixerExtensions extensions = new MixerExtensions(manifest, OverdueDuty::readClockMs);
     // This replica may have missed any mixer's heartbeat while it was down.
     manifest.getCommittee(Role.MIXER).getMembers().forEach(extensions::recordHeartbeat);

@@ -19,15 +19,12 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Decides how long this replica waits, beyond a turn or the grace, for a mixer that sends
- * heartbeats. Thread-safe.
+ * Tells {@link LeasePolicy} which mixers send heartbeats. Before manifest version 4 it also keeps
+ * each mixer's one budget of extensions, since a heartbeat proves no progress. Thread-safe.
  *
- * <p>A mixer is omitted only through honest replicas: an expiry needs the {@code Overdue} of f + 1
- * of them, and a seal without every mixer needs the shuffle of one. They withhold both entries. A
- * heartbeat proves no progress, so each mixer has one budget for the whole cascade.
- *
- * <p>Those entries never expire, and one replica cannot tell a stopped mixer from a failed link. So
- * a mixer counts as stopped only while a quorum of replicas lack its heartbeats at the same time.
+ * <p>A replica's {@code Overdue} and {@code Ready} never expire, and one replica cannot tell a
+ * stopped mixer from a failed link. So a mixer counts as stopped only while a quorum of replicas
+ * lack its heartbeats at the same time.
  */
 public final class MixerExtensions {
   private static final Logger LOGGER = LoggerFactory.getLogger(MixerExtensions.class);
@@ -51,20 +48,20 @@ public final class MixerExtensions {
   private record PeerReport(long requestTimeMs, List<Long> heartbeatAgesMs) {}
 
   /** Creates an instance without any heartbeat; {@code clockMs} is monotonic. */
-  MixerExtensions(Manifest manifest, LongSupplier clockMs) {
+  public MixerExtensions(Manifest manifest, LongSupplier clockMs) {
     this.manifest = manifest;
     this.rules = manifest.getRules().cascade();
     this.clockMs = clockMs;
   }
 
-  synchronized void recordHeartbeat(TrusteeId sender) {
+  public synchronized void recordHeartbeat(TrusteeId sender) {
     if (sender.isMixer()) {
       heartbeats.put(sender, new Heartbeat(clockMs.getAsLong(), /* isRenewed= */ false));
     }
   }
 
   /** Returns the time since each mixer's last heartbeat, by mixer index. */
-  synchronized List<Long> computeHeartbeatAgesMs() {
+  public synchronized List<Long> computeHeartbeatAgesMs() {
     return manifest.getCommittee(Role.MIXER).getMembers().stream()
         .map(this::computeHeartbeatAgeMs)
         .toList();
@@ -73,7 +70,7 @@ public final class MixerExtensions {
   /**
    * Records the {@link #computeHeartbeatAgesMs} of another replica, unless a newer one is known.
    */
-  synchronized void recordPeerReport(
+  public synchronized void recordPeerReport(
       TrusteeId peer, long requestTimeMs, List<Long> heartbeatAgesMs) {
     peerReports.merge(
         peer,
@@ -90,6 +87,11 @@ public final class MixerExtensions {
 
   /** Extends {@code lease}, whose turn has elapsed, until the next call. False if it is overdue. */
   boolean tryExtendLease(Cascade cascade, Lease lease) {
+    return isHolderRunning(cascade, lease) && tryUseBudget(lease.holder());
+  }
+
+  /** Tells whether heartbeats let the holder keep {@code lease} beyond its turn. */
+  boolean isHolderRunning(Cascade cascade, Lease lease) {
     boolean isSecondTurnCertain =
         lease.attempt() == 1
             && !cascade.hasWaiver(lease.holder())
@@ -97,7 +99,14 @@ public final class MixerExtensions {
     // Without a later turn, a holder that restarts gets as much time as an absent mixer.
     long timeoutMs =
         isSecondTurnCertain ? lease.durationMs() : Math.max(lease.durationMs(), rules.graceMs());
-    return !cascade.isSecondTurnAtRisk() && tryExtendWait(lease.holder(), timeoutMs);
+    return !cascade.isSecondTurnAtRisk() && isRunning(lease.holder(), timeoutMs);
+  }
+
+  /** Tells whether this replica has a recent heartbeat of {@code mixer}, or no quorum lacks one. */
+  synchronized boolean isRunning(TrusteeId mixer, long heartbeatTimeoutMs) {
+    return heartbeats.containsKey(mixer)
+        && (computeHeartbeatAgeMs(mixer) < heartbeatTimeoutMs
+            || !isSilentAtQuorum(mixer, heartbeatTimeoutMs));
   }
 
   /**
@@ -123,7 +132,7 @@ public final class MixerExtensions {
   }
 
   /** Tells whether this replica would wait for {@code mixer} while it is absent. Uses no budget. */
-  public synchronized boolean canExtendWait(TrusteeId mixer) {
+  synchronized boolean canExtendWait(TrusteeId mixer) {
     Extension extension = extensions.get(mixer);
     return heartbeats.containsKey(mixer)
         && !isSilentAtQuorum(mixer, rules.graceMs())
@@ -134,7 +143,7 @@ public final class MixerExtensions {
     boolean isExtended = false;
     for (TrusteeId mixer : MixerReplacement.listAbsentMixers(snapshot)) {
       if (isEligible.test(mixer)) {
-        isExtended |= tryExtendWait(mixer, rules.graceMs());
+        isExtended |= isRunning(mixer, rules.graceMs()) && tryUseBudget(mixer);
       }
     }
     return isExtended;
@@ -174,13 +183,8 @@ public final class MixerExtensions {
     return ownCount + peerCount >= manifest.getLogIdentity().getQuorumSize();
   }
 
-  private synchronized boolean tryExtendWait(TrusteeId mixer, long heartbeatTimeoutMs) {
+  private synchronized boolean tryUseBudget(TrusteeId mixer) {
     long timeMs = clockMs.getAsLong();
-    if (!heartbeats.containsKey(mixer)
-        || (computeHeartbeatAgeMs(mixer) >= heartbeatTimeoutMs
-            && isSilentAtQuorum(mixer, heartbeatTimeoutMs))) {
-      return false;
-    }
     long budgetMs = rules.computeExtensionBudgetMs();
     Extension previous = extensions.get(mixer);
     long usedMs = 0;

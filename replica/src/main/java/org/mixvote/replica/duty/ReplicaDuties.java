@@ -36,6 +36,12 @@ public final class ReplicaDuties implements AutoCloseable {
     this.hasCheckedShares = hasCheckedShares;
   }
 
+  /** Creates the policy of a replica that is starting, on the system's monotonic clock. */
+  public static LeasePolicy createLeasePolicy(Manifest manifest) {
+    return new LeasePolicy(
+        manifest, HeartbeatRoute.createExtensions(manifest), OverdueDuty::readClockMs);
+  }
+
   /** Starts the duties, which keep their files in {@code directory}. */
   public static ReplicaDuties start(
       Vertx vertx,
@@ -44,7 +50,7 @@ public final class ReplicaDuties implements AutoCloseable {
       KeyFile key,
       Path directory,
       LocalBoard board,
-      MixerExtensions extensions,
+      LeasePolicy policy,
       TrusteeDecorator decorator)
       throws IOException {
 
@@ -55,14 +61,14 @@ public final class ReplicaDuties implements AutoCloseable {
             key,
             directory,
             decorator,
-            context -> createDuties(context, board, extensions, hasCheckedShares::set),
-            extensions::mayReplaceMixers,
-            extensions::trySuspendLease);
+            context -> createDuties(context, board, policy, hasCheckedShares::set),
+            policy::mayReplaceMixers,
+            policy::isLeaseSuspended);
     Trustee trustee = TrusteeNode.startTrustee(vertx, addresses, options, board);
     return new ReplicaDuties(
         trustee,
         HeartbeatPoller.startPolling(
-            vertx, manifest, addresses, key, () -> isMixing(trustee), extensions),
+            vertx, manifest, addresses, key, () -> isMixing(trustee), policy.getHeartbeats()),
         hasCheckedShares);
   }
 
@@ -77,7 +83,7 @@ public final class ReplicaDuties implements AutoCloseable {
   public static Map<String, Duty> createDuties(
       DutyContext context,
       LocalBoard board,
-      MixerExtensions extensions,
+      LeasePolicy policy,
       Consumer<Boolean> shareCheckListener) {
     ReceivedShares receivedShares = new ReceivedShares(board);
     return Map.of(
@@ -86,7 +92,7 @@ public final class ReplicaDuties implements AutoCloseable {
         "shuffle-verdicts",
         new VerdictDuty(context, VerdictSubject.SHUFFLE),
         "overdue",
-        new OverdueDuty(context, board, extensions),
+        new OverdueDuty(context, board, policy),
         "combination",
         new CombinationDuty(context, receivedShares),
         "plaintext-recovery",

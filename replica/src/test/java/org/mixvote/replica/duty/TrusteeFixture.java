@@ -93,6 +93,8 @@ abstract class TrusteeFixture {
     LocalBoard localBoard = board.connectTrustee(trustee);
     MixerExtensions extensions = new MixerExtensions(election.getManifest(), extensionClockMs);
     mixerExtensions.put(trustee, extensions);
+    LeasePolicy policy =
+        new LeasePolicy(election.getManifest(), extensions, OverdueDuty::readClockMs);
     Function<DutyContext, Map<String, Duty>> duties =
         trustee.isMixer()
             ? _ -> Map.of()
@@ -100,7 +102,7 @@ abstract class TrusteeFixture {
                 ReplicaDuties.createDuties(
                     context,
                     localBoard,
-                    extensions,
+                    policy,
                     isComplete -> shareChecks.put(trustee, isComplete));
     return Trustee.start(
         new TrusteeOptions(
@@ -109,8 +111,8 @@ abstract class TrusteeFixture {
             directory,
             interceptor.toDecorator(),
             duties,
-            trustee.isMixer() ? _ -> true : extensions::mayReplaceMixers,
-            extensions::trySuspendLease),
+            trustee.isMixer() ? _ -> true : policy::mayReplaceMixers,
+            policy::isLeaseSuspended),
         localBoard);
   }
 

@@ -2,6 +2,7 @@ package org.mixvote.testkit.simulation;
 
 import java.util.List;
 import java.util.Optional;
+import java.util.function.Consumer;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.mixvote.board.state.BoardStatus;
@@ -10,6 +11,7 @@ import org.mixvote.election.state.ElectionSnapshot;
 import org.mixvote.testkit.simulation.environment.Clients;
 import org.mixvote.testkit.simulation.environment.EventScheduler;
 import org.mixvote.testkit.simulation.environment.SimulatedElection;
+import org.mixvote.testkit.simulation.environment.SimulatedLeaseDuties;
 import org.mixvote.testkit.simulation.environment.SimulatedNetwork;
 import org.mixvote.testkit.simulation.environment.SimulatedReplica;
 import org.mixvote.testkit.simulation.environment.SimulatedTrustees;
@@ -105,7 +107,16 @@ final class Simulation {
     context
         .network()
         .addReplica(
-            new SimulatedReplica(context, replicas.size(), replicaIndex, this::observeSnapshot));
+            new SimulatedReplica(
+                context, replicas.size(), replicaIndex, () -> createListener(replicaIndex)));
+  }
+
+  private Consumer<ElectionSnapshot> createListener(int replicaIndex) {
+    SimulatedLeaseDuties duties = new SimulatedLeaseDuties(context, trustees, replicaIndex);
+    return snapshot -> {
+      observeSnapshot(snapshot);
+      duties.handleView(snapshot);
+    };
   }
 
   private void observeSnapshot(ElectionSnapshot snapshot) {

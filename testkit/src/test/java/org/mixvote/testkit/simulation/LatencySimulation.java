@@ -82,7 +82,7 @@ final class LatencySimulation implements Instrumentation {
             this);
     context.network().setLatencyModel(this::computeLatencyMillis);
     for (int index = 0; index < REPLICA_COUNT; index++) {
-      context.network().addReplica(new SimulatedReplica(context, index, index, _ -> {}));
+      context.network().addReplica(new SimulatedReplica(context, index, index, () -> _ -> {}));
       slowDisks(2, index);
     }
   }

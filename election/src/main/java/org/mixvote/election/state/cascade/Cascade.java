@@ -153,6 +153,11 @@ public final class Cascade {
                 mixer -> getStatus(mixer) == CascadeStatus.READY && eligibility.getTurn(mixer) > 1);
   }
 
+  /** Returns the turn, from 1, that {@code trustee} holds or would get next. */
+  public int getTurn(TrusteeId trustee) {
+    return getEligibility().getTurn(trustee);
+  }
+
   /** Tells whether the first {@code Ready} of {@code trustee} had a waiver or was late. */
   public boolean hasWaiver(TrusteeId trustee) {
     return queue.hasWaiver(trustee);

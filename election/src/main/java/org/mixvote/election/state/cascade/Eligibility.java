@@ -14,6 +14,7 @@ import java.util.SortedMap;
 import java.util.stream.Stream;
 import org.mixvote.election.entry.CommitmentMessage;
 import org.mixvote.election.entry.ShuffleMessage;
+import org.mixvote.election.manifest.CascadeRules;
 import org.mixvote.election.manifest.Manifest;
 import org.mixvote.election.participant.Role;
 import org.mixvote.election.participant.TrusteeId;
@@ -25,8 +26,6 @@ record Eligibility(
     CascadeClock clock,
     ShuffleChain chain,
     SortedMap<TrusteeId, Review<CommitmentMessage>> commitments) {
-  /** The last turn of a trustee whose committee has reached its shuffle floor. */
-  private static final int LAST_REGULAR_TURN = 2;
 
   private static final int MAXIMUM_ATTEMPT_COUNT = 100;
 
@@ -116,7 +115,8 @@ record Eligibility(
   /** Below a floor turns continue, so a trustee that stalls them never becomes dispensable. */
   boolean hasFailed(TrusteeId trustee) {
     return isDispensable(trustee)
-        || (getTurn(trustee) > LAST_REGULAR_TURN && chain.findShuffle(trustee).isEmpty());
+        || (getTurn(trustee) > CascadeRules.LAST_REGULAR_TURN
+            && chain.findShuffle(trustee).isEmpty());
   }
 
   /** Tells whether the cascade no longer waits for the shuffle of {@code trustee}. */
@@ -133,7 +133,7 @@ record Eligibility(
   }
 
   private boolean isOutOfAttempts(TrusteeId trustee, Stream<Review<ShuffleMessage>> shuffles) {
-    int lastTurn = trustee.isMixer() && clock.isPastDeadline() ? 1 : LAST_REGULAR_TURN;
+    int lastTurn = trustee.isMixer() && clock.isPastDeadline() ? 1 : CascadeRules.LAST_REGULAR_TURN;
     return queue.getAttempt(trustee) > MAXIMUM_ATTEMPT_COUNT
         || (getTurn(trustee) > lastTurn && reachesFloor(trustee.role(), shuffles));
   }

@@ -175,7 +175,9 @@ public final class SimulatedElection {
     RuleSettings settings =
         rules == SimulatedRules.VERSION_2
             ? TestElection.RULE_SETTINGS
-            : TestElection.VERSION_4_RULE_SETTINGS;
+            : TestElection.VERSION_4_RULE_SETTINGS
+                .withCascade(TestElection.CASCADE_WITH_DEADLINE)
+                .withAllowanceMs(SimulatedRules.SHORT_ALLOWANCE_MS);
     return rules == SimulatedRules.DEFAULTS
         ? builder.setRuleSettings(RuleSettings.createDefault(TestElection.OPENING_TIME))
         : builder

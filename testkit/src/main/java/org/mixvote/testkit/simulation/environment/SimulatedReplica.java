@@ -46,7 +46,10 @@ public final class SimulatedReplica implements ReplicaHost {
   private final SimulatedDisk disk;
   private final ReplicaChecker checker;
   private final Optional<ByzantineBehavior> byzantineBehavior;
-  private final Consumer<ElectionSnapshot> snapshotListener;
+
+  /** Creates the listener of each start of the process. */
+  private final Supplier<Consumer<ElectionSnapshot>> listenerFactory;
+
   private final Map<Hash, Submission> submissions = new LinkedHashMap<>();
   private @Nullable Incarnation incarnation;
   private int startCount;
@@ -61,12 +64,12 @@ public final class SimulatedReplica implements ReplicaHost {
       SimulationContext context,
       int processIndex,
       int replicaIndex,
-      Consumer<ElectionSnapshot> snapshotListener) {
+      Supplier<Consumer<ElectionSnapshot>> listenerFactory) {
     this.context = context;
     this.scheduler = context.scheduler();
     this.processIndex = processIndex;
     this.replicaIndex = replicaIndex;
-    this.snapshotListener = snapshotListener;
+    this.listenerFactory = listenerFactory;
     disk =
         new SimulatedDisk(
             scheduler,
@@ -128,7 +131,7 @@ public final class SimulatedReplica implements ReplicaHost {
     startCount++;
     startMillis = scheduler.getNowMillis();
     StateMachine honestMachine =
-        new ElectionStateMachine(context.election().createState(), snapshotListener);
+        new ElectionStateMachine(context.election().createState(), listenerFactory.get());
     SimulatedStateMachine stateMachine =
         new SimulatedStateMachine(
             context.instrumentation().decorateStateMachine(honestMachine),

@@ -9,6 +9,9 @@ public enum SimulatedRules {
   /** The version, rules and timeouts of a new manifest. */
   DEFAULTS;
 
+  /** The allowance of {@link #SHORT_TIMES}. */
+  static final long SHORT_ALLOWANCE_MS = 40_000;
+
   private static final int VERSION_2_SEED_INTERVAL = 5;
 
   /** Every fifth seed keeps the rules with commitments, which stored elections still have. */

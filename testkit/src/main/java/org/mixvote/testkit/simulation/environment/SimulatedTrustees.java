@@ -3,6 +3,7 @@ package org.mixvote.testkit.simulation.environment;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.Set;
 import java.util.function.Function;
 import org.mixvote.common.Hash;
@@ -74,17 +75,9 @@ public final class SimulatedTrustees {
                     postMessage(
                         trustee, "commitment", factory -> factory.createCommitment(trustee)));
       }
-      snapshot
-          .findReadyAttempt(trustee)
-          .ifPresent(
-              attempt ->
-                  postMessage(
-                      trustee,
-                      List.of("ready", attempt),
-                      factory ->
-                          attempt == 1 && trustee.equals(WAIVING_MIXER)
-                              ? factory.createWaiver(trustee)
-                              : factory.createReady(trustee, attempt)));
+      if (trustee.isMixer() || isCheating(trustee)) {
+        postReady(trustee, snapshot);
+      }
       snapshot.getSealedListHash().ifPresent(listHash -> postCount(trustee, listHash, snapshot));
     }
     snapshot
@@ -94,7 +87,7 @@ public final class SimulatedTrustees {
             lease -> {
               postShuffle(lease, snapshot.turnout().voterCount());
               if (snapshot.cascade().flatMap(Cascade::getPendingShuffle).isEmpty()) {
-                postOverdue(lease, snapshot.clock().uptimeMs());
+                postFalseOverdue(lease);
               }
             });
     snapshot
@@ -104,8 +97,47 @@ public final class SimulatedTrustees {
         .forEach(review -> postVerdicts(review, !isCheating(review.getAuthor())));
   }
 
+  /** Tells whether {@code mixer} neither cheats nor stalls, so that it must not be omitted. */
+  public boolean isReliable(TrusteeId mixer) {
+    return !cheaters.contains(mixer) && !stallers.contains(mixer);
+  }
+
+  /** A mixer is silent while it stalls, unless its index is odd and an allowance soon ends that. */
+  boolean sendsHeartbeats(TrusteeId mixer, Cascade cascade) {
+    OptionalLong allowanceMs = context.election().getManifest().getRules().cascade().allowanceMs();
+    return cascade
+            .getLease()
+            .filter(lease -> lease.holder().equals(mixer) && isStalled(lease))
+            .isEmpty()
+        || (mixer.index() % 2 != 0
+            && allowanceMs.equals(OptionalLong.of(SimulatedRules.SHORT_ALLOWANCE_MS)));
+  }
+
+  void postReady(TrusteeId trustee, ElectionSnapshot snapshot) {
+    snapshot
+        .findReadyAttempt(trustee)
+        .ifPresent(
+            attempt ->
+                postMessage(
+                    trustee,
+                    List.of("ready", attempt),
+                    factory ->
+                        attempt == 1 && trustee.equals(WAIVING_MIXER)
+                            ? factory.createWaiver(trustee)
+                            : factory.createReady(trustee, attempt)));
+  }
+
+  void postOverdue(TrusteeId replica, Lease lease) {
+    OverdueMessage overdue = new OverdueMessage(lease.number());
+    postMessage(replica, overdue, _ -> overdue);
+  }
+
+  private boolean isStalled(Lease lease) {
+    return stallers.contains(lease.holder()) && lease.attempt() == 1;
+  }
+
   private void postShuffle(Lease lease, int ballotCount) {
-    if (!stallers.contains(lease.holder()) || lease.attempt() > 1) {
+    if (!isStalled(lease)) {
       // Few distinct outputs let different seeds share the signatures of all later entries.
       Hash outputHash = PlaceholderMessages.hashName(lease.holder() + " shuffles " + ballotCount);
       postMessage(
@@ -116,15 +148,10 @@ public final class SimulatedTrustees {
   }
 
   /** A cheating replica reports every lease at once, except that of a stalling mixer. */
-  private void postOverdue(Lease lease, long uptimeMs) {
-    OverdueMessage overdue = new OverdueMessage(lease.number());
+  private void postFalseOverdue(Lease lease) {
     for (TrusteeId trustee : trustees) {
-      boolean isDue =
-          isCheating(trustee)
-              ? !stallers.contains(lease.holder())
-              : uptimeMs >= lease.expiryUptimeMs();
-      if (isDue && !trustee.isMixer()) {
-        postMessage(trustee, overdue, _ -> overdue);
+      if (!trustee.isMixer() && isCheating(trustee) && !stallers.contains(lease.holder())) {
+        postOverdue(trustee, lease);
       }
     }
   }

@@ -11,10 +11,13 @@ import org.mixvote.board.message.Block;
 import org.mixvote.board.state.Entry;
 import org.mixvote.common.Hash;
 import org.mixvote.election.entry.BallotEntry;
+import org.mixvote.election.participant.Role;
+import org.mixvote.election.participant.TrusteeId;
 import org.mixvote.election.result.Tally;
 import org.mixvote.election.state.ElectionSnapshot;
 import org.mixvote.election.state.ballots.CascadeInput;
 import org.mixvote.election.state.cascade.Cascade;
+import org.mixvote.election.state.cascade.CascadeStatus;
 import org.mixvote.election.state.cascade.Review;
 import org.mixvote.election.state.cascade.ReviewStatus;
 import org.mixvote.testkit.simulation.SimulationContext;
@@ -59,6 +62,16 @@ public final class ElectionChecker {
       checkCountedBallots(snapshot);
     }
     checkVerdicts(snapshot);
+    snapshot.getSealedListHash().ifPresent(_ -> checkMixers(snapshot));
+  }
+
+  private void checkMixers(ElectionSnapshot snapshot) {
+    for (TrusteeId mixer : snapshot.manifest().getCommittee(Role.MIXER).getMembers()) {
+      CascadeStatus status = snapshot.cascade().orElseThrow().getStatus(mixer);
+      Invariant.MIXER_INCLUSION.require(
+          status == CascadeStatus.ACCEPTED || !trustees.isReliable(mixer),
+          () -> "the cascade is sealed while %s has the status %s".formatted(mixer, status));
+    }
   }
 
   private void checkVerdicts(ElectionSnapshot snapshot) {

@@ -28,6 +28,8 @@ public enum Invariant {
   ORDERS,
   /** No false verdict or result is decisive. */
   VERDICT_CORRECTNESS,
+  /** The sealed cascade has the shuffle of every mixer that runs and neither cheats nor stalls. */
+  MIXER_INCLUSION,
   /** No replica throws an exception. */
   NO_EXCEPTION,
   /** After healing, submissions resolve, replicas recover and the election finishes. */
