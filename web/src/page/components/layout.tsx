@@ -69,11 +69,13 @@ export function Notice({
 
 export function CancellationNotice({
   cancellation,
+  title,
 }: {
+  title?: MessageKey;
   cancellation: NonNullable<Status["cancellation"]>;
 }) {
   return (
-    <Notice tone="danger" title="cancelled.title">
+    <Notice tone="danger" title={title}>
       {getText("cancelled.text", { time: formatDateTime(cancellation.time_ms) })}{" "}
       <bdi dir="auto">{cancellation.reason}</bdi>
     </Notice>

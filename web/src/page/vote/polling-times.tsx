@@ -19,7 +19,8 @@ export function ObstacleNotice({ view }: { view?: StatusView }) {
 
 /** A close is final, so even a stale status proves it. */
 function renderObstacle({ status, condition }: StatusView) {
-  if (status?.cancellation) return <CancellationNotice cancellation={status.cancellation} />;
+  if (status?.cancellation)
+    return <CancellationNotice title="cancelled.title" cancellation={status.cancellation} />;
   if (status && hasClosed(status)) return <Notice tone="warning">{getText("pollsClosed")}</Notice>;
   if (condition === "interrupted")
     return (
