@@ -99,7 +99,7 @@ class ElectionSetupTest {
     Path textsFile = getFile("italian.csv");
     runCommand("election translation-template --output ?", textsFile).assertSuccess();
     editElectionFile("# [translations]\n# it", "[translations]\nit");
-    editElectionFile("# helpline", "shuffle_proof = \"terelius-wikstrom\"\nhelpline");
+    editElectionFile("# helpline", "helpline");
     editElectionFile("# explanation", "explanation");
     writeDraft("draft").assertFailure(1, "letter.cast has no translation");
     Files.writeString(

@@ -161,7 +161,7 @@ public final class ElectionPreview {
     return text.toString();
   }
 
-  private static String formatFindings(String label, List<String> findings) {
+  public static String formatFindings(String label, List<String> findings) {
     return findings.stream()
         .map(finding -> label + ": " + finding + "\n")
         .collect(Collectors.joining());

@@ -15,11 +15,13 @@ import org.mixvote.administration.input.CsvTable;
 import org.mixvote.common.MalformedDataException;
 import org.mixvote.election.json.Json;
 import org.mixvote.election.manifest.CascadeSettings;
+import org.mixvote.election.manifest.Manifest;
 import org.mixvote.election.manifest.ManifestBuilder;
 import org.mixvote.election.manifest.Question;
 import org.mixvote.election.manifest.RuleSettings;
 import org.mixvote.election.manifest.Timeouts;
 import org.mixvote.election.participant.Identity;
+import org.mixvote.election.participant.Role;
 
 /** Settings that the protocol can run, but on which a binding election must not rely. */
 public final class SafetyRules {
@@ -112,6 +114,30 @@ public final class SafetyRules {
         .forEach(
             question -> warnings.add("question %s has only one choice".formatted(question.id())));
     warnings.addAll(LanguageRules.listWarnings(draft));
+    return warnings;
+  }
+
+  /** Returns a warning for each participant who has a key of {@code earlier}, in any role. */
+  public static List<String> listReusedKeys(ElectionDraft draft, Manifest earlier) {
+    List<Identity> earlierIdentities =
+        Stream.of(Role.values()).flatMap(role -> earlier.getParticipants(role).stream()).toList();
+    ElectionDraft.Participants participants = draft.participants();
+    List<String> warnings = new ArrayList<>();
+    for (List<Identity> members :
+        List.of(participants.replicas(), participants.mixers(), participants.registrars())) {
+      for (int index = 0; index < members.size(); index++) {
+        Identity member = members.get(index);
+        if (earlierIdentities.stream()
+            .anyMatch(
+                other ->
+                    other.signingKey().equals(member.signingKey())
+                        || other.encryptionKey().equals(member.encryptionKey()))) {
+          warnings.add(
+              "%s %s (%s) has its key of the earlier election %s; that key should have been destroyed, because it helps to unmask that election's ballots"
+                  .formatted(member.role(), index, member.name(), earlier.getElectionId()));
+        }
+      }
+    }
     return warnings;
   }
 

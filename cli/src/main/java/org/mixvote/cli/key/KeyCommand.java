@@ -13,12 +13,14 @@ import java.util.Optional;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
 import org.mixvote.cli.ExitStatus;
+import org.mixvote.cli.OutputFiles;
 import org.mixvote.cli.OutputOptions;
 import org.mixvote.cli.UsageException;
 import org.mixvote.common.Hash;
 import org.mixvote.common.VerificationException;
 import org.mixvote.election.manifest.Manifest;
 import org.mixvote.election.participant.Identity;
+import org.mixvote.election.participant.IdentityFile;
 import org.mixvote.election.participant.KeyFile;
 import org.mixvote.election.participant.Passphrase;
 import org.mixvote.election.participant.Role;
@@ -30,8 +32,12 @@ import picocli.CommandLine.Option;
 /** The commands on an existing key file. */
 @Command(
     name = "key",
-    description = "Check a key file or its backup, or change its passphrase.",
-    subcommands = {KeyCommand.Check.class, KeyCommand.ChangePassphrase.class})
+    description = "Check a key file or its backup, sign addresses, or change the passphrase.",
+    subcommands = {
+      KeyCommand.Check.class,
+      KeyCommand.WriteIdentity.class,
+      KeyCommand.ChangePassphrase.class
+    })
 public final class KeyCommand {
   KeyCommand() {}
 
@@ -96,6 +102,24 @@ public final class KeyCommand {
       return Arrays.stream(Role.values())
           .flatMap(role -> manifest.getParticipants(role).stream())
           .toList();
+    }
+  }
+
+  @Command(name = "identity", description = "Write the identity file again, with other addresses.")
+  static final class WriteIdentity implements Callable<Integer> {
+    @Mixin KeyOptions key;
+    @Mixin IdentityOptions identity;
+    @Mixin OutputOptions output;
+
+    @Override
+    public Integer call() throws IOException {
+      OutputFiles.prepareNewFiles(identity.file);
+      KeyFile keyFile = key.readKey();
+      IdentityFile.create(keyFile, identity.parseAddresses(keyFile.getRole())).write(identity.file);
+      output.printResult(
+          Map.of("identity_file", identity.file.toString()),
+          "Send %s to the election officials.".formatted(identity.file));
+      return ExitStatus.SUCCESS;
     }
   }
 

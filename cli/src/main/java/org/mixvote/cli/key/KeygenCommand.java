@@ -8,7 +8,9 @@ import java.util.concurrent.Callable;
 import org.mixvote.cli.ExitStatus;
 import org.mixvote.cli.OutputFiles;
 import org.mixvote.cli.OutputOptions;
+import org.mixvote.election.participant.IdentityFile;
 import org.mixvote.election.participant.KeyFile;
+import org.mixvote.election.participant.NodeAddresses;
 import org.mixvote.election.participant.Role;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -38,12 +40,7 @@ public final class KeygenCommand implements Callable<Integer> {
       description = "The secret file to create.")
   Path keyFile;
 
-  @Option(
-      names = "--identity",
-      required = true,
-      paramLabel = "FILE",
-      description = "The public file to create.")
-  Path identityFile;
+  @Mixin IdentityOptions identity;
 
   @Option(
       names = "--encrypt",
@@ -55,7 +52,8 @@ public final class KeygenCommand implements Callable<Integer> {
 
   @Override
   public Integer call() throws IOException {
-    OutputFiles.prepareNewFiles(keyFile, identityFile);
+    OutputFiles.prepareNewFiles(keyFile, identity.file);
+    Optional<NodeAddresses> addresses = identity.parseAddresses(role);
     KeyFile key = KeyFile.generate(role, name);
     key.write(
         keyFile,
@@ -63,7 +61,7 @@ public final class KeygenCommand implements Callable<Integer> {
             ? Optional.of(
                 SecretInput.readNewPassphrase(passphrase.getFile(), PassphraseOption.NAME))
             : Optional.empty());
-    key.getIdentity().write(identityFile);
+    IdentityFile.create(key, addresses).write(identity.file);
     String signingKey = key.getIdentity().signingKey().toHex();
     output.printResult(
         Map.of("signing_key", signingKey),
@@ -72,7 +70,7 @@ public final class KeygenCommand implements Callable<Integer> {
         Send %s to the election officials. Its public signing key is
         %s
         """
-            .formatted(keyFile, identityFile, signingKey));
+            .formatted(keyFile, identity.file, signingKey));
     return ExitStatus.SUCCESS;
   }
 }

@@ -13,6 +13,7 @@ import org.mixvote.election.participant.TrusteeId;
 import org.mixvote.node.HeapWarmUp;
 import org.mixvote.node.directory.NodeInitializer;
 import org.mixvote.node.directory.NodeSettings;
+import org.mixvote.node.directory.PublishedFiles;
 import org.mixvote.trustee.TrusteeDecorator;
 import org.mixvote.trustee.mixer.Mixer;
 import org.mixvote.trustee.mixer.MixerConfiguration;
@@ -42,11 +43,18 @@ public final class MixerCommand {
       description = "Check the manifest and the other files, and pin them in the data directory.")
   static final class Initialize implements Callable<Integer> {
     @Mixin NodeOptions node;
+    @Mixin PublishedFilesOption published;
     @Mixin OutputOptions output;
 
     @Override
     public Integer call() throws IOException {
-      NodeSettings settings = node.createSettings(node.collectFiles());
+      try (PublishedFiles downloads = new PublishedFiles()) {
+        return pinElection(
+            published.createSettings(node, Role.MIXER, node.collectFiles(), downloads));
+      }
+    }
+
+    private int pinElection(NodeSettings settings) throws IOException {
       Manifest manifest = settings.readManifest();
       TrusteeId self =
           NodeInitializer.pinElection(

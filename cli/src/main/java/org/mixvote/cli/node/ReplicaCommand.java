@@ -15,6 +15,7 @@ import org.mixvote.node.HeapWarmUp;
 import org.mixvote.node.directory.NodeFile;
 import org.mixvote.node.directory.NodeInitializer;
 import org.mixvote.node.directory.NodeSettings;
+import org.mixvote.node.directory.PublishedFiles;
 import org.mixvote.replica.Replica;
 import org.mixvote.replica.ReplicaConfiguration;
 import org.mixvote.replica.ReplicaDecorator;
@@ -52,12 +53,20 @@ public final class ReplicaCommand {
             "Give it exactly if this replica has run in this election. It then votes only after a working board has admitted it.")
     boolean isReplacementDisk;
 
+    @Mixin PublishedFilesOption published;
     @Mixin OutputOptions output;
     @Mixin CommandClock time;
 
     @Override
     public Integer call() throws IOException {
-      NodeSettings settings = options.node.createSettings(options.collectFiles());
+      try (PublishedFiles downloads = new PublishedFiles()) {
+        return pinElection(
+            published.createSettings(
+                options.node, Role.REPLICA, options.collectFiles(), downloads));
+      }
+    }
+
+    private int pinElection(NodeSettings settings) throws IOException {
       Manifest manifest = settings.readManifest();
       KeyFile key = SecretInput.readNodeKey(settings, Role.REPLICA);
       TrusteeId self =

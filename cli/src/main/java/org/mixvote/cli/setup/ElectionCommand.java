@@ -10,6 +10,8 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.concurrent.Callable;
+import java.util.stream.Stream;
+import org.mixvote.administration.draft.AddressCollector;
 import org.mixvote.administration.draft.Coalitions;
 import org.mixvote.administration.draft.DraftFile;
 import org.mixvote.administration.draft.ElectionDraft;
@@ -41,6 +43,7 @@ import picocli.CommandLine.Parameters;
       ElectionCommand.ShowPreview.class,
       ElectionCommand.WriteDraft.class,
       ElectionCommand.WriteManifest.class,
+      ElectionCommand.WriteAddresses.class,
       ElectionCommand.ShowManifest.class
     })
 public final class ElectionCommand {
@@ -121,6 +124,7 @@ public final class ElectionCommand {
         description = "An election file, or a draft whose name ends in .json.")
     Path file;
 
+    @Mixin EarlierManifestsOption earlier;
     @Mixin CommandClock time;
     @Mixin OutputOptions output;
 
@@ -132,6 +136,7 @@ public final class ElectionCommand {
               : ElectionFile.read(file);
       ElectionDraft draft = election.draft();
       SafetyRules.requireFeasible(draft, time.getClock().instant());
+      List<String> keyWarnings = earlier.listWarnings(draft);
       output.printResult(
           new TreeMap<>(
               Map.of(
@@ -139,8 +144,11 @@ public final class ElectionCommand {
                   "closing_time", draft.rules().closingTime().toInstant().toString(),
                   "coalitions", Coalitions.of(draft.participants()),
                   "unsafe", SafetyRules.listViolations(draft),
-                  "warnings", SafetyRules.listWarnings(draft))),
-          ElectionPreview.formatElectionFile(election));
+                  "warnings",
+                      Stream.concat(SafetyRules.listWarnings(draft).stream(), keyWarnings.stream())
+                          .toList())),
+          ElectionPreview.formatElectionFile(election)
+              + ElectionPreview.formatFindings("Warning", keyWarnings));
       return ExitStatus.SUCCESS;
     }
   }
@@ -150,17 +158,20 @@ public final class ElectionCommand {
     @Parameters(paramLabel = "ELECTION_FILE", description = "The election, in TOML.")
     Path electionFile;
 
+    @Mixin EarlierManifestsOption earlier;
     @Mixin CommandClock time;
 
     @Override
     void runStep() throws IOException {
       ElectionFile election = ElectionFile.read(electionFile);
       SafetyRules.requireFeasible(election.draft(), time.getClock().instant());
+      List<String> keyWarnings = earlier.listWarnings(election.draft());
       DraftFile draft = DraftFile.create(election.draft());
       draft.write(outputFile);
       output.printResult(
-          Map.of("draft_hash", draft.computeHash().toHex()),
+          Map.of("draft_hash", draft.computeHash().toHex(), "key_warnings", keyWarnings),
           ElectionPreview.formatElectionFile(election)
+              + ElectionPreview.formatFindings("Warning", keyWarnings)
               + "\nDraft hash: %s\nSend %s to every registrar."
                   .formatted(draft.computeHash(), outputFile));
     }
@@ -191,6 +202,33 @@ public final class ElectionCommand {
           RollSigning.buildManifest(draftOption.readDraft(), rollFile, signatureFiles);
       manifest.write(outputFile);
       printManifest(manifest, output);
+    }
+  }
+
+  @Command(name = "addresses", description = "Build the addresses file from the identity files.")
+  static final class WriteAddresses extends Step {
+    @Option(
+        names = "--manifest",
+        required = true,
+        paramLabel = "FILE",
+        description = "The manifest.")
+    Path manifestFile;
+
+    @Option(
+        names = "--identity",
+        required = true,
+        arity = "1..*",
+        paramLabel = "FILE",
+        description = "The identity files of all replicas and mixers, in any order.")
+    List<Path> identityFiles;
+
+    @Override
+    void runStep() throws IOException {
+      AddressCollector.collectAddresses(Manifest.read(manifestFile), identityFiles)
+          .write(outputFile);
+      output.printResult(
+          Map.of("addresses_file", outputFile.toString()),
+          "Every node has signed its addresses. Publish " + outputFile + ".");
     }
   }
 

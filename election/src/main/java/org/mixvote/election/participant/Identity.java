@@ -4,10 +4,7 @@ import static org.mixvote.election.json.Constraints.requireText;
 
 import java.io.IOException;
 import java.nio.file.Path;
-import org.mixvote.common.DurableFiles;
 import org.mixvote.common.MalformedDataException;
-import org.mixvote.election.json.DocumentFiles;
-import org.mixvote.election.json.Json;
 import org.mixvote.math.Point;
 import org.mixvote.tlog.key.VerifyingKey;
 
@@ -18,14 +15,7 @@ import org.mixvote.tlog.key.VerifyingKey;
  * @param encryptionKey the key to which dealers encrypt this participant's shares
  */
 public record Identity(Role role, String name, VerifyingKey signingKey, Point encryptionKey) {
-  private static final int FORMAT_VERSION = 1;
   private static final int MAXIMUM_NAME_LENGTH = 200;
-
-  private record Document(int formatVersion, Identity identity) {
-    Document {
-      Json.requireFormatVersion(formatVersion, FORMAT_VERSION);
-    }
-  }
 
   public Identity {
     requireText("name", name, MAXIMUM_NAME_LENGTH);
@@ -38,11 +28,10 @@ public record Identity(Role role, String name, VerifyingKey signingKey, Point en
   }
 
   public static Identity read(Path file) throws IOException {
-    return DocumentFiles.readJson(file, Document.class, "an identity file from 'keygen'")
-        .identity();
+    return IdentityFile.read(file).identity();
   }
 
   public void write(Path file) throws IOException {
-    DurableFiles.createFile(file, Json.encodePretty(new Document(FORMAT_VERSION, this)));
+    IdentityFile.of(this).write(file);
   }
 }
