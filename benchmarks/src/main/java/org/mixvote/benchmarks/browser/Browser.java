@@ -3,6 +3,7 @@ package org.mixvote.benchmarks.browser;
 import static java.nio.charset.StandardCharsets.US_ASCII;
 
 import io.netty.channel.EventLoop;
+import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -29,14 +30,16 @@ final class Browser {
    *     for that many replicas, each of which sees another client address
    * @param pageHosts the hosts of the page, or none to omit its requests
    * @param statusHosts caches of the signed status
+   * @param requiredStatementCount f + 1 for the real number of replicas
+   * @param sendsProxyHeader whether a PROXY header names the address. On loopback it is bound
    * @param carrierFraction the fraction of browsers that share two /24 networks
    */
   record Servers(
       List<InetSocketAddress> replicas,
       List<InetSocketAddress> pageHosts,
       List<InetSocketAddress> statusHosts,
+      int requiredStatementCount,
       boolean sendsProxyHeader,
-      Optional<InetSocketAddress> sourceAddress,
       double carrierFraction) {
     int getFaultCount() {
       return (replicas.size() - 1) / 3;
@@ -59,15 +62,36 @@ final class Browser {
     return origins;
   }
 
-  Origin createOrigin(List<InetSocketAddress> addresses, int index) {
+  /** Returns a random host of the page: one of {@code replicaOrigins}, or a new origin. */
+  Optional<Origin> choosePageHost(List<Origin> replicaOrigins) {
+    List<InetSocketAddress> hosts = servers.pageHosts();
+    if (hosts.isEmpty()) {
+      return Optional.empty();
+    }
+    int index = ThreadLocalRandom.current().nextInt(hosts.size());
+    int replicaIndex =
+        hosts.equals(servers.replicas()) ? index : servers.replicas().indexOf(hosts.get(index));
+    return Optional.of(
+        replicaIndex < 0 ? createOrigin(hosts, index) : replicaOrigins.get(replicaIndex));
+  }
+
+  private Origin createOrigin(List<InetSocketAddress> addresses, int index) {
     InetSocketAddress address = addresses.get(index);
-    boolean hasProxyHeader = servers.sendsProxyHeader() && servers.replicas().contains(address);
+    String host = formatHost(index - addresses.indexOf(address));
+    if (address.getAddress().isLoopbackAddress()) {
+      InetSocketAddress source = new InetSocketAddress(InetAddress.ofLiteral("127." + host), 0);
+      return new Origin(loop, metrics, address, Optional.of(source), new byte[0]);
+    }
+    // The source is in the reserved range 240.0.0.0/4, and no packet uses it.
+    String proxyHeader = "PROXY TCP4 240." + host + " 241.0.0.1 50000 443\r\n";
     return new Origin(
         loop,
         metrics,
         address,
-        servers.sourceAddress(),
-        hasProxyHeader ? encodeProxyHeader(index - addresses.indexOf(address)) : new byte[0]);
+        Optional.empty(),
+        servers.sendsProxyHeader() && servers.replicas().contains(address)
+            ? proxyHeader.getBytes(US_ASCII)
+            : new byte[0]);
   }
 
   Future<?> scheduleTask(Duration delay, Runnable task) {
@@ -103,14 +127,13 @@ final class Browser {
         .thenApply(Exchange::requireSuccess);
   }
 
-  /** The source is in the reserved range 240.0.0.0/4, and no packet uses it. */
-  private byte[] encodeProxyHeader(int aliasIndex) {
+  /** Returns the last three bytes of this browser's address, in one of 65,000 networks. */
+  private String formatHost(int aliasIndex) {
     int bits = clientAddress + aliasIndex * 0x9e3779b9;
     String network =
         isBehindCarrier
-            ? "240.0." + (clientAddress >>> 31)
-            : (241 + (bits >>> 24) % 14) + "." + (bits >> 16 & 255) + "." + (bits >> 8 & 255);
-    return ("PROXY TCP4 " + network + "." + (bits & 255) + " 240.255.0.1 50000 443\r\n")
-        .getBytes(US_ASCII);
+            ? "1." + (clientAddress >>> 31)
+            : (2 + (bits >>> 16) % 253) + "." + ((bits >> 8) & 255);
+    return network + "." + (bits & 255);
   }
 }

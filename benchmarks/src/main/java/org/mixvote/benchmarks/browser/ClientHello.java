@@ -6,19 +6,16 @@ import static org.mixvote.benchmarks.browser.TlsKeySchedule.callProvider;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
-import java.security.KeyPair;
-import java.security.KeyPairGenerator;
 import java.security.MessageDigest;
 import java.util.Arrays;
 import java.util.HexFormat;
 import java.util.concurrent.ThreadLocalRandom;
-import javax.crypto.KEM;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A ClientHello with Chromium's two key shares. The X25519 share is the base point, so the shared
- * secret equals the server's share: the server does its usual work, the client none, and the
- * connection has no confidentiality.
+ * A ClientHello with Chromium's two key shares, whose private keys are trivial: 1 for X25519, and 0
+ * for ML-KEM. The server does its usual work, the client almost none, and the connection has no
+ * confidentiality.
  */
 final class ClientHello {
   static final int KEY_SHARE_EXTENSION = 51;
@@ -29,8 +26,9 @@ final class ClientHello {
   private static final int ML_KEM_KEY_BYTE_COUNT = 1184;
   private static final int ML_KEM_CIPHERTEXT_BYTE_COUNT = 1088;
   private static final int BINDER_LIST_BYTE_COUNT = 3 + HASH_BYTE_COUNT;
-  private static final KeyPair ML_KEM_KEYS =
-      callProvider(() -> KeyPairGenerator.getInstance("ML-KEM-768").generateKeyPair());
+  private static final byte[] ML_KEM_KEY_HASH =
+      callProvider(() -> MessageDigest.getInstance("SHA3-256"))
+          .digest(new byte[ML_KEM_KEY_BYTE_COUNT]);
   private static final byte[] EXTENSIONS = encodeExtensions();
 
   @SuppressWarnings("ArrayRecordComponent") // Never compared.
@@ -76,15 +74,16 @@ final class ClientHello {
     if (group == X25519) {
       return share;
     }
-    byte[] secret = Arrays.copyOfRange(share, share.length - 64, share.length);
-    byte[] latticeSecret =
-        callProvider(
-            () ->
-                KEM.getInstance("ML-KEM")
-                    .newDecapsulator(ML_KEM_KEYS.getPrivate())
-                    .decapsulate(Arrays.copyOf(share, ML_KEM_CIPHERTEXT_BYTE_COUNT))
-                    .getEncoded());
-    System.arraycopy(latticeSecret, 0, secret, 0, latticeSecret.length);
+    // FIPS 203: with a zero key, each of the ciphertext's last 256 nibbles is near 8 times a bit.
+    byte[] message = new byte[32];
+    for (int index = 0; index < 256; index++) {
+      int nibble = share[ML_KEM_CIPHERTEXT_BYTE_COUNT - 128 + index / 2] >> (index % 2 * 4);
+      message[index / 8] |= (byte) ((((nibble + 4) >> 3) & 1) << (index % 8));
+    }
+    MessageDigest digest = callProvider(() -> MessageDigest.getInstance("SHA3-512"));
+    digest.update(message);
+    byte[] secret = digest.digest(ML_KEM_KEY_HASH);
+    System.arraycopy(share, ML_KEM_CIPHERTEXT_BYTE_COUNT, secret, 32, 32);
     return secret;
   }
 
@@ -99,10 +98,9 @@ final class ClientHello {
                     + "002b0003020304" // supported_versions: TLS 1.3
                     + "002d00020101")); // psk_key_exchange_modes: psk_dhe_ke
     byte[] basePoint = Arrays.copyOf(new byte[] {9}, 32);
-    byte[] encodedKey = ML_KEM_KEYS.getPublic().getEncoded();
     ByteBuf shares = Unpooled.buffer();
     shares.writeShort(X25519_ML_KEM_768).writeShort(ML_KEM_KEY_BYTE_COUNT + basePoint.length);
-    shares.writeBytes(encodedKey, encodedKey.length - ML_KEM_KEY_BYTE_COUNT, ML_KEM_KEY_BYTE_COUNT);
+    shares.writeZero(ML_KEM_KEY_BYTE_COUNT);
     shares.writeBytes(basePoint).writeShort(X25519).writeShort(basePoint.length);
     shares.writeBytes(basePoint);
     extensions.writeShort(KEY_SHARE_EXTENSION).writeShort(shares.readableBytes() + 2);

@@ -1,13 +1,10 @@
 package org.mixvote.benchmarks.browser;
 
-import java.net.InetSocketAddress;
 import java.time.Duration;
 import java.util.HashSet;
-import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ThreadLocalRandom;
 
 /**
  * The page of release 0.2.0. It asks f + 1 replicas for each statement, and its requests to
@@ -16,25 +13,16 @@ import java.util.concurrent.ThreadLocalRandom;
 final class HedgingPage extends Page {
   private static final Duration STATUS_TIMEOUT = Duration.ofSeconds(8);
 
-  /** The page checks a receipt that took this long. */
-  private static final long UNCONFIRMED_DELAY_NANOS = Duration.ofSeconds(6).toNanos();
-
   private final HedgingPool pool;
   private final Optional<Origin> pageHost;
   private final int weakQuorumSize;
-  private boolean hasDocument;
   private boolean isStatusConfirmed;
 
   HedgingPage(Browser browser) {
     super(browser);
     pool = new HedgingPool(browser);
     weakQuorumSize = browser.servers.getFaultCount() + 1;
-    List<InetSocketAddress> hosts = browser.servers.pageHosts();
-    pageHost =
-        hosts.isEmpty()
-            ? Optional.empty()
-            : Optional.of(
-                browser.createOrigin(hosts, ThreadLocalRandom.current().nextInt(hosts.size())));
+    pageHost = browser.choosePageHost(browser.createOrigins(browser.servers.replicas()));
   }
 
   @Override
@@ -42,9 +30,7 @@ final class HedgingPage extends Page {
     Query<Exchange> manifest =
         Query.createLookup(
             "manifest", "/manifest.json", (exchange, _) -> Optional.of(exchange.requireSuccess()));
-    return pageHost
-        .map(this::loadDocuments)
-        .orElse(CompletableFuture.completedFuture(true))
+    return loadDocuments(pageHost)
         .thenCompose(_ -> pool.runQuery(manifest, 1, /* isRetried= */ true));
   }
 
@@ -74,19 +60,14 @@ final class HedgingPage extends Page {
 
   @Override
   CompletableFuture<Long> castBallot(byte[] ballot) {
-    long startNanos = System.nanoTime();
-    return requestReceipt("cast", "/v1/ballots", ballot, ballot)
-        .whenComplete(
-            (_, failure) -> {
-              if (failure == null && System.nanoTime() - startNanos >= UNCONFIRMED_DELAY_NANOS) {
-                var _ = signIn(getRollIndex(ballot));
-              }
-            });
+    return confirmLateReceipt(
+        pool.runQuery(createCast(ballot), 1, /* isRetried= */ true),
+        () -> signIn(getRollIndex(ballot)));
   }
 
   @Override
   CompletableFuture<?> checkReceipt(long logIndex, byte[] ballot) {
-    return requestReceipt("receipt", "/v1/receipts/" + logIndex, Exchange.NO_BODY, ballot)
+    return pool.runQuery(createReceiptLookup(logIndex, ballot), 1, /* isRetried= */ true)
         .thenCompose(_ -> signIn(getRollIndex(ballot)));
   }
 
@@ -100,31 +81,6 @@ final class HedgingPage extends Page {
   @Override
   Duration choosePollDelay() {
     return Duration.ofSeconds(3);
-  }
-
-  private CompletableFuture<Boolean> loadDocuments(Origin host) {
-    CompletableFuture<Boolean> document =
-        hasDocument
-            ? CompletableFuture.completedFuture(true)
-            : browser
-                .fetchDocument(host, "page", "/", NAVIGATION_TIMEOUT)
-                .thenApply(_ -> hasDocument = true);
-    return document
-        .thenCompose(
-            _ -> browser.fetchDocument(host, "configuration", "/election.json", QUERY_TIMEOUT))
-        .thenApply(_ -> true);
-  }
-
-  private CompletableFuture<Long> requestReceipt(
-      String name, String path, byte[] body, byte[] ballot) {
-    Query<Long> query =
-        new Query<>(
-            name,
-            appendQuery(path),
-            body,
-            QUERY_TIMEOUT,
-            (exchange, _) -> Optional.of(readReceipt(exchange, ballot)));
-    return pool.runQuery(query, 1, /* isRetried= */ true);
   }
 
   private CompletableFuture<Boolean> fetchStatuses(int requiredCount) {

@@ -4,8 +4,10 @@ import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.Base64;
 import java.util.HexFormat;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ThreadLocalRandom;
+import java.util.function.Supplier;
 
 /**
  * The requests of one release's voting page. Each method is one attempt at a step, and fails where
@@ -18,7 +20,11 @@ abstract class Page {
   /** A statement has its version, nonce, two log sizes and log id before the checkpoint's size. */
   private static final int STATEMENT_CHECKPOINT_OFFSET = 1 + 32 + 8 + 8 + 32;
 
+  /** The page checks a receipt that took this long. */
+  private static final long UNCONFIRMED_DELAY_NANOS = Duration.ofSeconds(6).toNanos();
+
   final Browser browser;
+  private boolean hasDocument;
   private long checkpointSize;
 
   Page(Browser browser) {
@@ -46,6 +52,49 @@ abstract class Page {
     return ByteBuffer.wrap(ballot).getInt(2);
   }
 
+  /** Fetches the page and its configuration on one connection, without failover. */
+  final CompletableFuture<?> loadDocuments(Optional<Origin> host) {
+    if (host.isEmpty()) {
+      return CompletableFuture.completedFuture(true);
+    }
+    CompletableFuture<Boolean> document =
+        hasDocument
+            ? CompletableFuture.completedFuture(true)
+            : browser
+                .fetchDocument(host.get(), "page", "/", NAVIGATION_TIMEOUT)
+                .thenApply(_ -> hasDocument = true);
+    return document.thenCompose(
+        _ -> browser.fetchDocument(host.get(), "configuration", "/election.json", QUERY_TIMEOUT));
+  }
+
+  final Query<Long> createCast(byte[] ballot) {
+    return new Query<>(
+        "cast",
+        appendQuery("/v1/ballots"),
+        ballot,
+        QUERY_TIMEOUT,
+        (exchange, _) -> Optional.of(readReceipt(exchange, ballot)));
+  }
+
+  final Query<Long> createReceiptLookup(long logIndex, byte[] ballot) {
+    return Query.createLookup(
+        "receipt",
+        appendQuery("/v1/receipts/" + logIndex),
+        (exchange, _) -> Optional.of(readReceipt(exchange, ballot)));
+  }
+
+  /** Starts {@code lookup} if {@code cast} succeeds late, and returns the cast's result. */
+  static CompletableFuture<Long> confirmLateReceipt(
+      CompletableFuture<Long> cast, Supplier<CompletableFuture<?>> lookup) {
+    long startNanos = System.nanoTime();
+    return cast.whenComplete(
+        (_, failure) -> {
+          if (failure == null && System.nanoTime() - startNanos >= UNCONFIRMED_DELAY_NANOS) {
+            var _ = lookup.get();
+          }
+        });
+  }
+
   final String appendQuery(String path) {
     byte[] nonce = new byte[32];
     ThreadLocalRandom.current().nextBytes(nonce);
@@ -58,7 +107,7 @@ abstract class Page {
   }
 
   /** Returns the receipt's log index. A count in capitals is a wrong answer. */
-  final long readReceipt(Exchange exchange, byte[] expectedBallot) {
+  private long readReceipt(Exchange exchange, byte[] expectedBallot) {
     if (exchange.statusCode == 404 || exchange.statusCode == 422) {
       browser.metrics.addCount("BALLOT_REFUSED_OR_ABSENT");
     }

@@ -13,7 +13,6 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
-import java.util.Optional;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CountDownLatch;
@@ -76,6 +75,9 @@ final class PhaseCommand implements Callable<Integer> {
   @Option(names = "--page-host", description = "A host of the page; default: every replica.")
   private List<URI> pageHosts = List.of();
 
+  @Option(names = "--old-page", description = "Hedge and retry as the page of release 0.2.0 does.")
+  private boolean usesOldPage;
+
   @Option(names = "--no-page", description = "Omit the requests to the page's host.")
   private boolean omitsPage;
 
@@ -90,11 +92,6 @@ final class PhaseCommand implements Callable<Integer> {
 
   @Option(names = "--no-proxy-header", description = "For replicas that do not trust this host.")
   private boolean omitsProxyHeader;
-
-  @Option(
-      names = "--source-address",
-      description = "Needed on loopback. It limits the sockets to the ephemeral ports.")
-  private @Nullable String sourceHost;
 
   private record Arrival(long offsetNanos, Function<Visit, CompletableFuture<?>> behavior) {}
 
@@ -126,6 +123,7 @@ final class PhaseCommand implements Callable<Integer> {
   private Browser.Servers readServers() throws IOException {
     List<InetSocketAddress> replicas =
         resolveUrls(AddressBook.read(directory.resolve("addresses.json")).getPublicUrls());
+    int requiredStatementCount = (replicas.size() - 1) / 3 + 1;
     if (targetReplicaIndex != null) {
       replicas = Collections.nCopies(SIMULATED_REPLICA_COUNT, replicas.get(targetReplicaIndex));
     }
@@ -134,8 +132,8 @@ final class PhaseCommand implements Callable<Integer> {
         replicas,
         omitsPage ? List.of() : hosts,
         resolveUrls(statusHosts),
+        requiredStatementCount,
         !omitsProxyHeader,
-        Optional.ofNullable(sourceHost).map(host -> new InetSocketAddress(host, 0)),
         carrierFraction);
   }
 
@@ -200,7 +198,9 @@ final class PhaseCommand implements Callable<Integer> {
               .thenComposeAsync(
                   _ -> {
                     metrics.recordLatency("scheduling_lag", dueNanos);
-                    Page page = new HedgingPage(new Browser(loop, metrics, servers));
+                    Browser browser = new Browser(loop, metrics, servers);
+                    Page page =
+                        usesOldPage ? new HedgingPage(browser) : new CollectingPage(browser);
                     return arrival.behavior().apply(new Visit(page, dueNanos, thinkTime));
                   },
                   loop)

@@ -36,7 +36,8 @@ final class Report {
                   getMillis(latencies, 99),
                   getMillis(latencies, 100)));
     }
-    text.append("timeline: STEP=COMPLETED_PER_SECOND(P99_MS)\n");
+    text.append("status_age_p99_ms=").append(getMillis(total.getHistogram("status_age"), 99));
+    text.append("\ntimeline: STEP=COMPLETED_PER_SECOND(P99_MS)\n");
     int seconds = 0;
     for (Interval interval : metrics.listIntervals()) {
       text.append("%4ss".formatted(seconds));
