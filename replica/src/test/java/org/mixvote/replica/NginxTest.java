@@ -183,6 +183,31 @@ class NginxTest {
   }
 
   @Test
+  void asksTheReplicaForTheSignedStatusOnceAtATime() throws Exception {
+    AtomicInteger requestCount = new AtomicInteger();
+    startUpstream(
+        "/v1/signed-status",
+        _ ->
+            requestCount.incrementAndGet() > 1
+                ? new CompletableFuture<>()
+                : CompletableFuture.completedFuture(
+                    Response.ofBytes(new byte[1])
+                        .withHeader("cache-control", "public, max-age=2")));
+    requestPath("/v1/signed-status").join();
+    while (requestCount.get() < 2) {
+      var _ = requestPath("/v1/signed-status");
+      Thread.sleep(200);
+    }
+
+    for (int watcher = 0; watcher < 100; watcher++) {
+      assertThat(sendPlainRequest("GET /v1/signed-status?" + watcher + " HTTP/1.0"))
+          .startsWith("HTTP/1.1 200");
+    }
+
+    assertThat(requestCount).hasValue(2);
+  }
+
+  @Test
   void statesTheClientAddressInPlaceOfAForgedOne() throws IOException {
     CompletableFuture<ClientId> client = new CompletableFuture<>();
     startUpstream(
