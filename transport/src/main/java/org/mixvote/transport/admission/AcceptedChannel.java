@@ -86,7 +86,7 @@ public final class AcceptedChannel extends NioSocketChannel implements Connectio
   public void abortConnection() {
     isAborted = true;
     if (isRegistered() && !eventLoop().isShuttingDown()) {
-      eventLoop().execute(() -> unsafe().close(newPromise()));
+      eventLoop().execute(this::closeSocket);
     }
   }
 
@@ -172,10 +172,21 @@ public final class AcceptedChannel extends NioSocketChannel implements Connectio
     }
   }
 
+  private void closeSocket() {
+    if (isQueued() && isOpen()) {
+      // A reset is one packet, and leaves no state in the kernel.
+      config().setSoLinger(0);
+    }
+    unsafe().close(newPromise());
+  }
+
   private void expireHandshake() {
+    refuseConnection(isQueued() ? Refusal.HANDSHAKE_QUEUE : Refusal.HANDSHAKE_FAILURE);
+  }
+
+  private boolean isQueued() {
     HandshakeGate gate = pipeline().get(HandshakeGate.class);
-    refuseConnection(
-        gate != null && gate.isQueued() ? Refusal.HANDSHAKE_QUEUE : Refusal.HANDSHAKE_FAILURE);
+    return gate != null && gate.isQueued();
   }
 
   private void checkIdleTimeout() {

@@ -9,12 +9,15 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.TimeUnit;
 
 /**
  * A listening socket that applies a {@link ConnectionTable} as it accepts. Vert.x reports a
  * connection only after its handshake, when the descriptor and the processor time are spent.
  */
 public final class AdmittingServerChannel extends NioServerSocketChannel {
+
+  private static final long ACCEPT_PAUSE_MILLIS = 2;
 
   private final ConnectionTable table;
   private final TrustedProxies proxies;
@@ -47,14 +50,21 @@ public final class AdmittingServerChannel extends NioServerSocketChannel {
 
   @Override
   protected int doReadMessages(List<Object> channels) throws IOException {
+    if (!table.hasFreeDescriptor()) {
+      // Evicted sockets are still closing. A refusal here would not spare the voters who have
+      // begun.
+      config().setAutoRead(false);
+      var _ =
+          eventLoop()
+              .schedule(
+                  () -> config().setAutoRead(true), ACCEPT_PAUSE_MILLIS, TimeUnit.MILLISECONDS);
+      return 0;
+    }
     SocketChannel socket = javaChannel().accept();
     if (socket == null) {
       return 0;
     }
-    if (!table.tryAcquireDescriptor()) {
-      socket.close();
-      return 0;
-    }
+    table.acquireDescriptor();
     AcceptedChannel channel = new AcceptedChannel(this, socket, table, proxies, concealsAddresses);
     channel.startAdmission(handshakeTimeout, this::getScheduler);
     channels.add(channel);

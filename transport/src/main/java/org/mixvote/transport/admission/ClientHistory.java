@@ -12,7 +12,7 @@ import java.util.function.LongSupplier;
 final class ClientHistory {
   static final Duration RETENTION = Duration.ofMinutes(10);
 
-  /** A voter's page polls once or twice before the sign-in. */
+  /** This many polls, each within a minute of the last, show a watcher. A voter's are rarer. */
   static final int WATCHER_POLL_COUNT = 3;
 
   /** The states between these two count consecutive polls. */
@@ -20,11 +20,14 @@ final class ClientHistory {
 
   private static final int WATCHER_STATE = VISITOR_STATE + WATCHER_POLL_COUNT;
   private static final int VOTER_STATE = WATCHER_STATE + 1;
+  private static final int BUCKET_SLOT_COUNT = 8;
   private static final int STATE_BIT_COUNT = 3;
   private static final int TICK_MASK = (1 << 13) - 1;
   private static final int FINGERPRINT_MASK = 0xffff0000;
   private static final long TICK_NANOS = Duration.ofSeconds(15).toNanos();
   private static final long RETENTION_TICK_COUNT = RETENTION.toNanos() / TICK_NANOS;
+
+  private static final long POLL_TICK_COUNT = Duration.ofMinutes(1).toNanos() / TICK_NANOS;
 
   private final long hashKey = new SecureRandom().nextLong();
   private final LongSupplier nanoClock;
@@ -33,28 +36,35 @@ final class ClientHistory {
   private final int[] slots;
 
   ClientHistory(int slotCount, LongSupplier nanoClock) {
-    this.slots = new int[slotCount];
+    this.slots = new int[slotCount + BUCKET_SLOT_COUNT];
     this.nanoClock = nanoClock;
   }
 
   /** A voter stays one whatever else its address sends, since many people can share an address. */
   void recordActivity(ClientId client, Activity activity) {
     long hash = hashClient(client);
-    int state = readState(hash);
-    if (state != VOTER_STATE || activity == Activity.VOTING) {
-      int nextState =
-          switch (activity) {
-            case VOTING -> VOTER_STATE;
-            case WATCHING -> Math.clamp(state + 1L, VISITOR_STATE + 1, WATCHER_STATE);
-            case OTHER -> VISITOR_STATE;
-          };
-      slots[getSlotIndex(hash)] =
-          ((int) hash & FINGERPRINT_MASK) | (getTick() << STATE_BIT_COUNT) | nextState;
+    int tick = getTick();
+    int slotIndex = findSlotIndex(hash, tick);
+    int slot = slots[slotIndex];
+    int state = readState(slot, hash, tick);
+    if (state == VOTER_STATE && activity != Activity.VOTING) {
+      return;
     }
+    boolean continuesPolls =
+        state == WATCHER_STATE || (state > 0 && computeAge(slot, tick) <= POLL_TICK_COUNT);
+    int nextState =
+        switch (activity) {
+          case VOTING -> VOTER_STATE;
+          case WATCHING -> Math.min((continuesPolls ? state : VISITOR_STATE) + 1, WATCHER_STATE);
+          case OTHER -> VISITOR_STATE;
+        };
+    slots[slotIndex] = ((int) hash & FINGERPRINT_MASK) | (tick << STATE_BIT_COUNT) | nextState;
   }
 
   Priority getPriority(ClientId client) {
-    return switch (readState(hashClient(client))) {
+    long hash = hashClient(client);
+    int tick = getTick();
+    return switch (readState(slots[findSlotIndex(hash, tick)], hash, tick)) {
       case 0 -> Priority.NEWCOMER;
       case VOTER_STATE -> Priority.VOTER;
       case WATCHER_STATE -> Priority.WATCHER;
@@ -62,16 +72,30 @@ final class ClientHistory {
     };
   }
 
-  private int readState(long hash) {
-    int slot = slots[getSlotIndex(hash)];
+  /** Returns the client's slot, or else the oldest one in its bucket. */
+  private int findSlotIndex(long hash, int tick) {
+    int firstIndex = (int) ((hash >>> Integer.SIZE) % (slots.length - BUCKET_SLOT_COUNT));
+    int oldestIndex = firstIndex;
+    for (int index = firstIndex; index < firstIndex + BUCKET_SLOT_COUNT; index++) {
+      if (readState(slots[index], hash, tick) > 0) {
+        return index;
+      } else if (computeAge(slots[index], tick) > computeAge(slots[oldestIndex], tick)) {
+        oldestIndex = index;
+      }
+    }
+    return oldestIndex;
+  }
+
+  /** Returns 0 if {@code slot} is empty, has expired or is another client's. */
+  private static int readState(int slot, long hash, int tick) {
     boolean isCurrent =
         ((slot ^ (int) hash) & FINGERPRINT_MASK) == 0
-            && ((getTick() - (slot >> STATE_BIT_COUNT)) & TICK_MASK) <= RETENTION_TICK_COUNT;
+            && computeAge(slot, tick) <= RETENTION_TICK_COUNT;
     return isCurrent ? slot & ((1 << STATE_BIT_COUNT) - 1) : 0;
   }
 
-  private int getSlotIndex(long hash) {
-    return (int) (((hash >>> Integer.SIZE) * slots.length) >>> Integer.SIZE);
+  private static int computeAge(int slot, int tick) {
+    return slot == 0 ? Integer.MAX_VALUE : (tick - (slot >> STATE_BIT_COUNT)) & TICK_MASK;
   }
 
   private int getTick() {

@@ -29,7 +29,6 @@ public final class ConnectionTable {
 
   /** Why a connection was refused or closed. */
   enum Refusal {
-    DESCRIPTOR_LIMIT,
     CONNECTION_LIMIT,
     IDLE_EVICTION,
     KEY_QUOTA,
@@ -117,13 +116,12 @@ public final class ConnectionTable {
     return history;
   }
 
-  synchronized boolean tryAcquireDescriptor() {
-    if (descriptorCount >= limits.countDescriptors()) {
-      refusalCounts.merge(Refusal.DESCRIPTOR_LIMIT, 1L, Long::sum);
-      return false;
-    }
+  synchronized boolean hasFreeDescriptor() {
+    return descriptorCount < limits.countDescriptors();
+  }
+
+  synchronized void acquireDescriptor() {
     descriptorCount++;
-    return true;
   }
 
   synchronized void releaseDescriptor() {

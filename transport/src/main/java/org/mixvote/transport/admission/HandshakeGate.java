@@ -8,6 +8,7 @@ import io.netty.channel.EventLoop;
 import io.netty.channel.SimpleChannelInboundHandler;
 import io.netty.handler.ssl.SslHandler;
 import java.util.function.Function;
+import javax.net.ssl.SSLEngine;
 import org.jspecify.annotations.Nullable;
 import org.mixvote.transport.NodeTls;
 import org.mixvote.transport.admission.ConnectionTable.Refusal;
@@ -82,7 +83,10 @@ final class HandshakeGate extends SimpleChannelInboundHandler<ByteBuf> implement
               .addListener(
                   handshake -> {
                     if (handshake.isSuccess()) {
-                      channel.completeHandshake(NodeTls.findPeerKey(tls.engine().getSession()));
+                      SSLEngine engine = tls.engine();
+                      channel.completeHandshake(
+                          NodeTls.findPeerKey(
+                              engine.getNeedClientAuth() ? engine.getSession() : null));
                     }
                   });
       channel.pipeline().remove(this);

@@ -2,10 +2,8 @@ package org.mixvote.transport.admission;
 
 import java.util.ArrayDeque;
 import java.util.Deque;
-import java.util.EnumMap;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
-import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
@@ -15,8 +13,9 @@ import java.util.SequencedSet;
  * Orders the connections that await their handshake: by priority, and then the newest first. Under
  * overload the served ones are therefore fast, and the others cost nothing until they time out.
  *
- * <p>Networks that were served twice among the last 2,048 share a quarter of the turns, in
- * round-robin order. That bounds a flood, and still serves a carrier's NAT. Not thread-safe.
+ * <p>A network is frequent if it had two of the last 2,048 turns. Frequent networks share a quarter
+ * of the turns, in round-robin order. That bounds a flood, and still serves a carrier's NAT. Not
+ * thread-safe.
  */
 final class HandshakeQueue<T> {
   private static final int RECENT_TURN_COUNT = 2048;
@@ -26,25 +25,44 @@ final class HandshakeQueue<T> {
   /** Any client can earn a priority, so some turns go to newcomers first. Coprime to the above. */
   private static final int NEWCOMER_TURN_INTERVAL = 15;
 
-  private static final List<Priority> USUAL_ORDER =
-      List.of(Priority.VOTER, Priority.VISITOR, Priority.NEWCOMER);
-  private static final List<Priority> NEWCOMER_ORDER = USUAL_ORDER.reversed();
+  /** The waiting items of one priority. */
+  private final class Lane {
+    final SequencedSet<T> rareItems = new LinkedHashSet<>();
+    final FairShareTable<T> frequentItems = new FairShareTable<>();
+
+    Optional<T> pollRareItem() {
+      while (!rareItems.isEmpty()) {
+        T item = rareItems.removeLast();
+        Entry entry = Objects.requireNonNull(entries.get(item));
+        if (!isFrequent(entry.client())) {
+          return Optional.of(item);
+        }
+        addItem(item, entry.client(), entry.priority(), entry.isResumption());
+      }
+      return Optional.empty();
+    }
+
+    Optional<T> pollFrequentItem() {
+      return frequentItems.pollNewestItem();
+    }
+
+    Optional<T> pollItem(boolean isFrequentTurn) {
+      return (isFrequentTurn ? pollFrequentItem() : Optional.<T>empty())
+          .or(this::pollRareItem)
+          .or(this::pollFrequentItem);
+    }
+  }
 
   private record Entry(ClientId client, Priority priority, boolean isResumption) {}
 
+  private final Lane voters = new Lane();
+  private final Lane visitors = new Lane();
+  private final Lane newcomers = new Lane();
+  private final Lane watchers = new Lane();
   private final Map<T, Entry> entries = new HashMap<>();
-  private final Map<Priority, SequencedSet<T>> rareItems = new EnumMap<>(Priority.class);
-  private final Map<Priority, FairShareTable<T>> frequentItems = new EnumMap<>(Priority.class);
   private final Deque<String> recentNetworks = new ArrayDeque<>();
   private final Map<String, Integer> turnCountsByNetwork = new HashMap<>();
   private long turnCount;
-
-  HandshakeQueue() {
-    for (Priority priority : Priority.values()) {
-      rareItems.put(priority, new LinkedHashSet<>());
-      frequentItems.put(priority, new FairShareTable<>());
-    }
-  }
 
   /**
    * Adds a connection.
@@ -53,19 +71,20 @@ final class HandshakeQueue<T> {
    *     tells a returning browser from a new one
    */
   void addItem(T item, ClientId client, Priority priority, boolean isResumption) {
-    Entry entry = new Entry(client, priority, isResumption);
     if (isFrequent(client)) {
-      addFrequentItem(item, entry);
+      Priority rank = isResumption || priority == Priority.WATCHER ? priority : Priority.NEWCOMER;
+      entries.put(item, new Entry(client, rank, isResumption));
+      getLane(rank).frequentItems.addItem(client, item);
     } else {
-      entries.put(item, entry);
-      getRareItems(priority).add(item);
+      entries.put(item, new Entry(client, priority, isResumption));
+      getLane(priority).rareItems.add(item);
     }
   }
 
   void removeItem(T item) {
     Entry entry = entries.remove(item);
-    if (entry != null && !getRareItems(entry.priority()).remove(item)) {
-      getFrequentItems(entry.priority()).removeItem(item);
+    if (entry != null && !getLane(entry.priority()).rareItems.remove(item)) {
+      getLane(entry.priority()).frequentItems.removeItem(item);
     }
   }
 
@@ -74,57 +93,38 @@ final class HandshakeQueue<T> {
   }
 
   boolean hasOnlyWatchers() {
-    return entries.size()
-        == getRareItems(Priority.WATCHER).size() + getFrequentItems(Priority.WATCHER).countItems();
+    return entries.size() == watchers.rareItems.size() + watchers.frequentItems.countItems();
   }
 
   /** Removes the next item. A watcher's turn comes only when nobody else waits. */
   Optional<T> pollItem() {
-    turnCount++;
-    List<Priority> order = turnCount % NEWCOMER_TURN_INTERVAL == 0 ? NEWCOMER_ORDER : USUAL_ORDER;
-    Optional<T> item = pollItem(order).or(() -> pollItem(List.of(Priority.WATCHER)));
+    boolean isFrequentTurn = ++turnCount % FREQUENT_TURN_INTERVAL == 0;
+    boolean isNewcomerTurn = turnCount % NEWCOMER_TURN_INTERVAL == 0;
+    Optional<T> item =
+        (isNewcomerTurn ? newcomers.pollItem(isFrequentTurn) : Optional.<T>empty())
+            .or(() -> isFrequentTurn ? pollFrequentReturner() : Optional.empty())
+            .or(voters::pollRareItem)
+            .or(visitors::pollRareItem)
+            .or(() -> isFrequentTurn ? newcomers.pollFrequentItem() : Optional.empty())
+            .or(newcomers::pollRareItem)
+            .or(this::pollFrequentReturner)
+            .or(newcomers::pollFrequentItem)
+            .or(() -> watchers.pollItem(isFrequentTurn));
     item.map(entries::remove).ifPresent(entry -> recordTurn(entry.client().getNetwork()));
     return item;
   }
 
-  private Optional<T> pollItem(List<Priority> order) {
-    Optional<T> item =
-        turnCount % FREQUENT_TURN_INTERVAL == 0 ? pollFrequentItem(order) : Optional.empty();
-    return item.or(() -> pollRareItem(order)).or(() -> pollFrequentItem(order));
+  private Optional<T> pollFrequentReturner() {
+    return voters.pollFrequentItem().or(visitors::pollFrequentItem);
   }
 
-  private Optional<T> pollRareItem(List<Priority> order) {
-    for (Priority priority : order) {
-      SequencedSet<T> items = getRareItems(priority);
-      while (!items.isEmpty()) {
-        T item = items.removeLast();
-        Entry entry = Objects.requireNonNull(entries.get(item));
-        if (!isFrequent(entry.client())) {
-          return Optional.of(item);
-        }
-        addFrequentItem(item, entry);
-      }
-    }
-    return Optional.empty();
-  }
-
-  private Optional<T> pollFrequentItem(List<Priority> order) {
-    for (Priority priority : order) {
-      Optional<T> item = getFrequentItems(priority).pollNewestItem();
-      if (item.isPresent()) {
-        return item;
-      }
-    }
-    return Optional.empty();
-  }
-
-  private void addFrequentItem(T item, Entry entry) {
-    Priority priority =
-        entry.isResumption() || entry.priority() == Priority.WATCHER
-            ? entry.priority()
-            : Priority.NEWCOMER;
-    entries.put(item, new Entry(entry.client(), priority, entry.isResumption()));
-    getFrequentItems(priority).addItem(entry.client(), item);
+  private Lane getLane(Priority priority) {
+    return switch (priority) {
+      case VOTER -> voters;
+      case VISITOR -> visitors;
+      case NEWCOMER -> newcomers;
+      case WATCHER -> watchers;
+    };
   }
 
   private boolean isFrequent(ClientId client) {
@@ -138,13 +138,5 @@ final class HandshakeQueue<T> {
       turnCountsByNetwork.computeIfPresent(
           recentNetworks.removeFirst(), (_, count) -> count == 1 ? null : count - 1);
     }
-  }
-
-  private SequencedSet<T> getRareItems(Priority priority) {
-    return Objects.requireNonNull(rareItems.get(priority));
-  }
-
-  private FairShareTable<T> getFrequentItems(Priority priority) {
-    return Objects.requireNonNull(frequentItems.get(priority));
   }
 }

@@ -19,6 +19,7 @@ public final class Request {
   private final byte[] body;
   private final ClientId client;
   private final @Nullable SSLSession tlsSession;
+  private volatile boolean isAbandoned;
 
   Request(
       HttpServerRequest request, ClientId client, Map<String, String> pathParameters, byte[] body) {
@@ -69,6 +70,19 @@ public final class Request {
 
   public Optional<SSLSession> getTlsSession() {
     return Optional.ofNullable(tlsSession);
+  }
+
+  /**
+   * Throws an error with status 503 if the client has left, so that no more work is done for it.
+   */
+  void requireWaitingClient() {
+    if (isAbandoned) {
+      throw new HttpStatusException(503, "overloaded", "the client left before the request's turn");
+    }
+  }
+
+  void markAbandoned() {
+    isAbandoned = true;
   }
 
   private static long parseLong(String name, String value) {

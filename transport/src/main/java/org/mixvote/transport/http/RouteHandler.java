@@ -21,7 +21,13 @@ public interface RouteHandler {
   /** Returns a handler that calls {@code handler} on {@code executor}, where it may block. */
   static RouteHandler startOn(Executor executor, RouteHandler handler) {
     return request ->
-        CompletableFuture.completedFuture(request).thenComposeAsync(handler::handle, executor);
+        CompletableFuture.completedFuture(request)
+            .thenComposeAsync(
+                _ -> {
+                  request.requireWaitingClient();
+                  return handler.handle(request);
+                },
+                executor);
   }
 
   /** Returns a handler that calls {@code handler} in the client's share of {@code executor}. */
@@ -36,6 +42,12 @@ public interface RouteHandler {
 
   /** Returns a handler that runs {@code handler} on {@code executor}. */
   static RouteHandler runOn(Executor executor, Blocking handler) {
-    return request -> Futures.callAsync(() -> handler.handle(request), executor);
+    return request ->
+        Futures.callAsync(
+            () -> {
+              request.requireWaitingClient();
+              return handler.handle(request);
+            },
+            executor);
   }
 }

@@ -213,6 +213,10 @@ final class ServerExchange {
     stopReading();
     try {
       Request handlerRequest = new Request(request, client, pathParameters, bodyBytes);
+      if (route.method().equals(HttpMethod.GET)) {
+        // A submission takes effect even if its sender leaves.
+        request.response().closeHandler(_ -> handlerRequest.markAbandoned());
+      }
       CompletableFuture<Response> response =
           acquirePermit(route.limit(), /* mayWait= */ true)
               .map(

@@ -3,6 +3,8 @@ package org.mixvote.transport.admission;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.time.Duration;
+import java.util.List;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -31,6 +33,33 @@ class ClientHistoryTest {
     }
 
     assertThat(history.getPriority(CLIENT)).isEqualTo(expectedPriority);
+  }
+
+  @Test
+  void pageThatPollsEveryFiveMinutesIsNoWatcher() {
+    for (int count = 0; count < 5; count++) {
+      nowNanos += Duration.ofMinutes(5).toNanos();
+      history.recordActivity(CLIENT, Activity.WATCHING);
+    }
+
+    assertThat(history.getPriority(CLIENT)).isEqualTo(Priority.VISITOR);
+  }
+
+  @Test
+  void fullTableForgetsOlderClientsFirst() {
+    recordVoters("earlier", 1 << 18);
+    nowNanos += Duration.ofMinutes(1).toNanos();
+
+    List<ClientId> voters = recordVoters("recent", 1 << 11);
+
+    assertThat(voters).extracting(history::getPriority).containsOnly(Priority.VOTER);
+  }
+
+  private List<ClientId> recordVoters(String prefix, int count) {
+    List<ClientId> voters =
+        IntStream.range(0, count).mapToObj(index -> ClientId.ofName(prefix + index)).toList();
+    voters.forEach(voter -> history.recordActivity(voter, Activity.VOTING));
+    return voters;
   }
 
   @Test

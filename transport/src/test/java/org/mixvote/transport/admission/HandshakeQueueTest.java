@@ -83,6 +83,19 @@ class HandshakeQueueTest {
   }
 
   @Test
+  void newcomersOfAFrequentNetworkYieldToVotersWhoHaveBegun() {
+    for (int index = 0; index < 100; index++) {
+      queue.addItem("newcomer " + index, ClientId.ofName("carrier"), Priority.NEWCOMER, false);
+    }
+    pollItems(2);
+    for (int index = 0; index < 12; index++) {
+      addItem("visitor " + index, Priority.VISITOR);
+    }
+
+    assertThat(pollItems(12)).allMatch(item -> item.startsWith("visitor"));
+  }
+
+  @Test
   void watchersGetATwentiethOfTheTimeAndDelayNoVoter() {
     EmbeddedChannel loop = new EmbeddedChannel();
     loop.freezeTime();

@@ -16,8 +16,11 @@ import java.net.Socket;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
+import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicInteger;
 import javax.net.ssl.SSLSocket;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
@@ -47,6 +50,35 @@ class PublicRequestTest {
         .startsWith("HTTP/1.1 503");
     assertThat(requestHead(server.connectSocket("127.0.1.1"), "GET /other"))
         .startsWith("HTTP/1.1 204");
+  }
+
+  @Test
+  void queuedLookupOfAClientThatHasLeftIsNotHandled() throws Exception {
+    BlockingQueue<Runnable> tasks = new LinkedBlockingQueue<>();
+    AtomicInteger handledCount = new AtomicInteger();
+    RouteHandler.Blocking handler =
+        _ -> {
+          handledCount.incrementAndGet();
+          return Response.ofNoContent();
+        };
+    server.router.addGet(
+        "/lookup", new RequestLimit("lookup", 2), RouteHandler.runOn(tasks::add, handler));
+    server.startListener(new HttpServerOptions());
+    Socket leaving = server.connectSocket("127.1.1.1");
+    sendRequest(leaving, "GET /lookup");
+    Runnable abandonedTask = tasks.take();
+    leaving.close();
+    while (server.listener.getOpenConnectionCount() > 0) {
+      Thread.sleep(10);
+    }
+    Socket waiting = server.connectSocket("127.1.2.1");
+    sendRequest(waiting, "GET /lookup");
+
+    abandonedTask.run();
+    tasks.take().run();
+
+    assertThat(TestListener.readHead(waiting)).startsWith("HTTP/1.1 204");
+    assertThat(handledCount).hasValue(1);
   }
 
   @Test
