@@ -1,5 +1,6 @@
 package org.mixvote.trustee.pipeline;
 
+import java.io.UncheckedIOException;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -69,11 +70,14 @@ final class BayerGrothStepVerifier extends StepVerifier {
     } catch (VerificationException defect) {
       recordFinding(step, Optional.of(defect));
       // The board cannot reject this step before it has the verdicts on the earlier ones.
-      if (!base.steps().stream().allMatch(steps::isAccepted)) {
-        closeRun(base);
-      }
+      closeUndecidedRun(base);
+    } catch (UncheckedIOException failure) {
+      // A verdict on an earlier step must not wait for blobs that may be lost.
+      closeUndecidedRun(base);
+      throw failure;
+    } finally {
+      releaseRuns();
     }
-    releaseRuns();
   }
 
   @Override
@@ -132,6 +136,12 @@ final class BayerGrothStepVerifier extends StepVerifier {
           ShuffleCheck.OUTPUT_ENCODING.getCheckName(), String.valueOf(exception.getMessage()));
     }
     return new Run(equations, ImmutableCollections.appendElement(run.steps(), step));
+  }
+
+  private void closeUndecidedRun(Run run) {
+    if (!run.steps().stream().allMatch(steps::isAccepted)) {
+      closeRun(run);
+    }
   }
 
   /** Records that all steps of {@code run} are valid, or the defect of one of them. */

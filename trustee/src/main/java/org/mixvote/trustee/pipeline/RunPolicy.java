@@ -33,7 +33,8 @@ public record RunPolicy(TrusteeId self) {
     if (runLength >= MAXIMUM_RUN_LENGTH || (!hasSuccessor && cascade.getLease().isEmpty())) {
       return true;
     }
-    if (!last.awaitsVerdict(self)) {
+    // After a restart, the log can have this replica's verdict on a later step only.
+    if (shuffles.subList(0, index + 1).stream().noneMatch(review -> review.awaitsVerdict(self))) {
       return false;
     }
     long timeoutMs = cascade.getInput().getBallotCount() / BALLOTS_PER_TIMEOUT_SECOND * 1000L;

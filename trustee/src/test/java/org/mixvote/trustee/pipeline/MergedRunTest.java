@@ -176,6 +176,41 @@ class MergedRunTest extends RunFixture {
   }
 
   @Test
+  void unreadableSuccessorCannotBlockAVerdict() {
+    CascadePipeline replica = createPipeline(ofReplica(1));
+    Review<ShuffleMessage> invalid = postShuffle(ProvingTrustees::dropFirstBallot);
+    Review<ShuffleMessage> successor = postValidShuffle();
+    blobs =
+        reference -> {
+          if (reference.equals(getProof(successor))) {
+            throw new IOException("unavailable");
+          }
+          return trustees.openBlob(reference);
+        };
+
+    assertThat(processShuffle(replica, invalid)).isEqualTo(StepStatus.DEFERRED);
+    assertThatThrownBy(() -> processShuffle(replica, successor))
+        .isInstanceOf(UncheckedIOException.class);
+
+    assertThat(processShuffle(replica, invalid)).isEqualTo(StepStatus.CHECKED);
+    assertThat(findFailedCheck(replica, invalid)).contains("list.sum");
+  }
+
+  /** A leader can log verdicts in any order, and a restart loses those that it has not logged. */
+  @Test
+  void restartedReplicaJudgesAStepWhoseSuccessorHasItsVerdict() {
+    Review<ShuffleMessage> first = postValidShuffle();
+    Review<ShuffleMessage> second = postValidShuffle();
+    driver.postMessage(ofReplica(1), second.createVerdict(Optional.empty()));
+    CascadePipeline replica = createPipeline(ofReplica(1));
+
+    processShuffle(replica, second);
+
+    assertThat(driver.getCascade().getLease()).isPresent();
+    assertThat(processShuffle(replica, first)).isEqualTo(StepStatus.CHECKED);
+  }
+
+  @Test
   void blobsAreDispensableOnlyOnceNoCheckCanReadThemAgain() {
     List<Review<ShuffleMessage>> reviews = acceptShuffles(2);
     List<BlobReference> references =
