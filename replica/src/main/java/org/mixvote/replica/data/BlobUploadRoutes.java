@@ -1,6 +1,8 @@
 package org.mixvote.replica.data;
 
 import java.io.IOException;
+import java.util.List;
+import java.util.Set;
 import java.util.function.Supplier;
 import org.mixvote.board.blob.BlobStore;
 import org.mixvote.board.blob.UploadQuota;
@@ -35,8 +37,6 @@ final class BlobUploadRoutes implements RelayStorage, AutoCloseable {
 
   /** Over twice the three blobs that a trustee stores before its shuffle. */
   private static final int BASE_BLOB_QUOTA = 8;
-
-  private static final int BLOB_QUOTA_PER_LEASED_INPUT = 2;
 
   private final Manifest manifest;
   private final SigningKey signingKey;
@@ -148,7 +148,7 @@ final class BlobUploadRoutes implements RelayStorage, AutoCloseable {
     }
     int maximumBlobCount =
         BASE_BLOB_QUOTA
-            + BLOB_QUOTA_PER_LEASED_INPUT * countLeasedInputs(snapshot, uploader)
+            + countShuffleBlobs(snapshot, uploader)
             + countDecryptionBlobs(snapshot, uploader);
     if (!quota.reserveBlob(
         manifest.getIdentity(uploader).signingKey(), reference.id(), maximumBlobCount)) {
@@ -159,15 +159,22 @@ final class BlobUploadRoutes implements RelayStorage, AutoCloseable {
     }
   }
 
-  private static int countLeasedInputs(ElectionSnapshot snapshot, TrusteeId holder) {
-    return (int)
+  /**
+   * Counts an output and a reply for each leased input. A Bayer-Groth reply is new under each
+   * lease, and cheaters can have a holder's leases of one input voided.
+   */
+  private static int countShuffleBlobs(ElectionSnapshot snapshot, TrusteeId holder) {
+    List<Hash> inputHashes =
         snapshot.cascade().stream()
             .flatMap(cascade -> cascade.getLeaseHistory().stream())
             .map(LeaseRecord::lease)
             .filter(lease -> lease.holder().equals(holder))
             .map(Lease::inputHash)
-            .distinct()
-            .count();
+            .toList();
+    int outputCount = Set.copyOf(inputHashes).size();
+    int replyCount =
+        snapshot.manifest().getShuffleScheme().hasCommitments() ? outputCount : inputHashes.size();
+    return outputCount + replyCount;
   }
 
   /** Counts a share of each shard and, for a replica, its plaintexts and accusations. */

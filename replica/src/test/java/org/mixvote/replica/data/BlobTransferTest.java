@@ -27,6 +27,7 @@ import org.mixvote.client.board.BoardSource;
 import org.mixvote.election.entry.CommitmentMessage;
 import org.mixvote.election.participant.Address;
 import org.mixvote.election.participant.TrusteeId;
+import org.mixvote.election.state.cascade.Lease;
 import org.mixvote.election.testing.ElectionDriver;
 import org.mixvote.election.testing.PlaceholderMessages;
 import org.mixvote.election.testing.TestElection;
@@ -201,7 +202,7 @@ class BlobTransferTest {
   @Test
   void replicaRefusesUnexpectedIncompleteAndExcessUploads() throws IOException {
     try (DataCluster cluster = new DataCluster(ELECTION, directory);
-        HttpEndpoint replica = openNodeEndpoint(cluster)) {
+        HttpEndpoint replica = openNodeEndpoint(ELECTION, cluster)) {
       cluster.publishLog(driver);
       assertThatThrownBy(() -> putDescriptor(replica, createBlob(ROLL_SIZE + 1, 0)))
           .hasMessageContaining("mixer 0 may not upload 4 records");
@@ -222,6 +223,60 @@ class BlobTransferTest {
     }
   }
 
+  /** Each cheater logs its input as its output, so the mixer proves one shuffle many times. */
+  @Test
+  void cheatersCannotExhaustAQuotaByVoidingLeasesOfOneInput() throws IOException {
+    int cheaterCount = 13;
+    TestElection election =
+        new TestElection(
+            4,
+            cheaterCount + 1,
+            ROLL_SIZE,
+            builder ->
+                builder
+                    .setMinimumBallotCount(1)
+                    .setRuleSettings(TestElection.VERSION_4_RULE_SETTINGS));
+    ElectionDriver count = new ElectionDriver(election);
+    count.openPolls();
+    count.castBallot(0, 1);
+    count.closePolls();
+    int proofRecordCount = election.getManifest().getShuffleScheme().getReplyRecordCount(1);
+    try (DataCluster cluster = new DataCluster(election, directory);
+        HttpEndpoint replica = openNodeEndpoint(election, cluster)) {
+      for (int index = 1; index <= cheaterCount; index++) {
+        count.postReady(TrusteeId.ofMixer(index));
+        if (index == 1) {
+          count.postReady(MIXER);
+        } else {
+          count.decideReview(count.getCascade().getPendingShuffle().orElseThrow(), false);
+        }
+        Lease lease = count.getLease();
+        count.postMessage(
+            lease.holder(),
+            new PlaceholderMessages(election).createShuffle(lease, 1, lease.inputHash()));
+        cluster.publishLog(count);
+        putDescriptor(replica, createBlob(2, 0));
+        putDescriptor(replica, createProof(proofRecordCount, index));
+      }
+
+      count.decideReview(count.getCascade().getPendingShuffle().orElseThrow(), false);
+      cluster.publishLog(count);
+
+      // The base of 8, the output, and a proof for each lease.
+      int maximumBlobCount = 8 + 1 + cheaterCount + 1;
+      IntStream.range(cheaterCount + 1, maximumBlobCount)
+          .forEach(seed -> putDescriptor(replica, createProof(proofRecordCount, seed)));
+      assertThatThrownBy(() -> putDescriptor(replica, createProof(proofRecordCount, 0)))
+          .hasMessageContaining("limit of " + maximumBlobCount + " blobs");
+    }
+  }
+
+  private static MemoryBlob createProof(int recordCount, int seed) {
+    byte[] records = new byte[32 * recordCount];
+    new Random(seed).nextBytes(records);
+    return MemoryBlob.of(32, records);
+  }
+
   private void postCommitment(Blob proofRecords) {
     driver.postMessage(
         MIXER,
@@ -237,11 +292,11 @@ class BlobTransferTest {
     }
   }
 
-  private static HttpEndpoint openNodeEndpoint(DataCluster cluster) {
+  private static HttpEndpoint openNodeEndpoint(TestElection election, DataCluster cluster) {
     HttpClientOptions options =
-        new NodeTls(ELECTION.getKey(MIXER).getSigningKey(), ELECTION.getManifest().getElectionId())
+        new NodeTls(election.getKey(MIXER).getSigningKey(), election.getManifest().getElectionId())
             .configureClient(
-                new HttpClientOptions(), ELECTION.getManifest().getLogIdentity().getReplicaKey(0));
+                new HttpClientOptions(), election.getManifest().getLogIdentity().getReplicaKey(0));
     Address address = cluster.addresses.replicas().getFirst().node();
     return HttpEndpoint.open(
         cluster.vertx, URI.create("https://" + address.host() + ":" + address.port()), options, 1);
