@@ -59,11 +59,8 @@ public final class LeasePolicy {
     if (isSuspended) {
       timer.restartTurn();
     }
-    boolean isAwaitingAbsentMixers =
-        isSuspended
-            || (cascade.getLease().isEmpty()
-                && cascade.awaitsOnlyReplicas()
-                && hasRunningAbsentMixer(snapshot));
+    // Whatever the heartbeats, or a mixer could use the allowance of one replica after another.
+    boolean isAwaitingAbsentMixers = isSuspended || cascade.awaitsOnlyReplicas();
     allowances.ifPresent(present -> present.recordView(cascade, isAwaitingAbsentMixers, timeMs));
   }
 

@@ -156,6 +156,20 @@ class LeasePolicyTest {
     assertThat(measureMs(this::isOverdue)).isEqualTo(CascadeSettings.BASE.firstTurnMs());
   }
 
+  /** Otherwise heartbeats to one lease holder at a time would use each replica's allowance. */
+  @Test
+  void absenceAllowanceRunsWhileHeartbeatsReachOnlyOtherReplicas() {
+    driver.completeSteps(MIXERS.subList(0, 3));
+    driver.advanceUptime(GRACE_MS);
+    runningMixers.remove(SLOW_MIXER);
+    driver.postReady(TrusteeId.ofReplica(0));
+    measureMs(() -> timeMs >= ALLOWANCE_MS);
+
+    runningMixers.add(SLOW_MIXER);
+
+    assertThat(measureMs(() -> !policy.isLeaseSuspended(driver.getSnapshot()))).isZero();
+  }
+
   /** Returns the time until {@code condition} holds, with a view after each tick. */
   private long measureMs(BooleanSupplier condition) {
     long startTimeMs = timeMs;
