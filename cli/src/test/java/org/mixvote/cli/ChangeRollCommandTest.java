@@ -107,6 +107,9 @@ class ChangeRollCommandTest {
     assertThat(castBallot("V10", lostKey)).isEqualTo("revoked_credential");
     assertThat(castBallot("V10", newKey)).isEqualTo("saved");
 
+    election
+        .runBoardCommand("reissue propose --output ./single --voter " + findRollIndex("V0"))
+        .assertFailure(1, "reissue.revoked");
     assertVoterCanCheckTheRevocation();
     assertLaterBatchesUseTheReissuedKeys();
     assertForgedOutcomesAreRefused();
@@ -173,6 +176,16 @@ class ChangeRollCommandTest {
     submitBatch("second", "").assertSuccess();
     assertThat(reportRows("second", "second"))
         .containsExactly("2 revoked", "3 already_reissued", "4 already_revoked");
+
+    assertThat(
+            election
+                .runCommand(
+                    "change-roll letters ./second.jsonl --output-directory ./none"
+                        + URL
+                        + formatRegistrarOptions(0))
+                .assertSuccess()
+                .output())
+        .contains("Wrote 0 letters");
 
     submitBatch("third", "").assertSuccess();
     assertThat(castBallot("V11", readLatestKey("V11"))).isEqualTo("revoked_index");

@@ -36,6 +36,11 @@ public record ReissueProposal(
     if (view.pollState().hasClosed()) {
       throw new VerificationException("reissue.polls_closed", "polls have closed");
     }
+    if (view.credential().getRevocation().isPresent()) {
+      throw new VerificationException(
+          "reissue.revoked",
+          "voter number %s is revoked, which is permanent".formatted(voterNumber));
+    }
     if (view.credential().getCurrentBallot().isPresent() && !manifest.isRevotingAllowed()) {
       throw new VerificationException(
           "reissue.already_voted",
