@@ -17,6 +17,7 @@ import org.mixvote.common.Hash;
 import org.mixvote.common.VerificationException;
 import org.mixvote.crypto.ballot.BallotBatchBuilder;
 import org.mixvote.crypto.ballot.BallotContext;
+import org.mixvote.crypto.bayergroth.CascadeParameters;
 import org.mixvote.crypto.decryption.AggregateDecryption;
 import org.mixvote.crypto.elgamal.ListHandle;
 import org.mixvote.crypto.records.IndexRange;
@@ -34,6 +35,8 @@ import org.mixvote.election.entry.ShuffleMessage;
 import org.mixvote.election.entry.TrusteeMessage;
 import org.mixvote.election.manifest.Committee;
 import org.mixvote.election.manifest.Manifest;
+import org.mixvote.election.manifest.RuleSettings;
+import org.mixvote.election.manifest.ShuffleScheme;
 import org.mixvote.election.participant.Role;
 import org.mixvote.election.participant.TrusteeId;
 import org.mixvote.election.result.QuestionTally;
@@ -43,6 +46,7 @@ import org.mixvote.election.state.ceremony.Ceremony;
 import org.mixvote.election.state.count.PlaintextClaim;
 import org.mixvote.election.testing.ElectionDriver;
 import org.mixvote.election.testing.TestElection;
+import org.mixvote.election.verification.BayerGrothVerifier;
 import org.mixvote.math.Parallelism;
 import org.mixvote.math.Point;
 import org.mixvote.tlog.blob.StoredBlob;
@@ -75,10 +79,18 @@ public final class ElectionBenchmark {
   private record PreparedMixer(
       TrusteeId id, TrusteeProver prover, ShuffleFactors factors, StoredBlob keepList) {}
 
-  private ElectionBenchmark(int ballotCount, int mixerCount, Path archiveDirectory) {
+  private ElectionBenchmark(
+      int ballotCount, int mixerCount, Path archiveDirectory, RuleSettings rules) {
     election =
         timer.callPhase(
-            "credentials", 1, () -> new TestElection(REPLICA_COUNT, mixerCount, ballotCount));
+            "credentials",
+            1,
+            () ->
+                new TestElection(
+                    REPLICA_COUNT,
+                    mixerCount,
+                    ballotCount,
+                    builder -> builder.setRuleSettings(rules)));
     manifest = election.getManifest();
     driver = new ElectionDriver(election);
     board = new ArchiveBoard(election, archiveDirectory);
@@ -86,26 +98,32 @@ public final class ElectionBenchmark {
   }
 
   public static void main(String[] arguments) throws IOException {
-    if (arguments.length != 3) {
-      System.err.println("usage: ElectionBenchmark BALLOT_COUNT MIXER_COUNT NEW_ARCHIVE_DIRECTORY");
+    boolean hasCommitments =
+        arguments.length == 4 && arguments[3].equals(ShuffleScheme.TereliusWikstrom.NAME);
+    if (arguments.length != 3 && !hasCommitments) {
+      System.err.println(
+          "usage: ElectionBenchmark BALLOT_COUNT MIXER_COUNT NEW_ARCHIVE_DIRECTORY [terelius-wikstrom]");
       System.exit(2);
     }
     Parallelism.warmUpVectorKernels();
     new ElectionBenchmark(
             Integer.parseInt(arguments[0]),
             Integer.parseInt(arguments[1]),
-            Files.createDirectory(Path.of(arguments[2])))
+            Files.createDirectory(Path.of(arguments[2])),
+            hasCommitments
+                ? TestElection.VERSION_4_COMMITMENT_RULE_SETTINGS
+                : TestElection.VERSION_4_RULE_SETTINGS)
         .runElection();
   }
 
   private void runElection() {
     driver.openPolls();
-    splitIntoGroups(manifest.getTrustees()).forEach(this::runCommitments);
+    if (manifest.getShuffleScheme().hasCommitments()) {
+      splitIntoGroups(manifest.getTrustees()).forEach(this::runCommitments);
+    }
     Tally expectedTally = timer.callPhase("ballots", 1, this::castBallots);
     driver.closePolls();
-    for (List<TrusteeId> group : splitIntoGroups(manifest.getCommittee(Role.MIXER).getMembers())) {
-      mapConcurrently("prepare_shuffle", group, this::prepareMixer).forEach(this::runStep);
-    }
+    runCascade(manifest.getCommittee(Role.MIXER).getMembers());
     Tally tally = runDecryption();
     if (!tally.equals(expectedTally)) {
       throw new IllegalStateException("the tally is " + tally + ", expected " + expectedTally);
@@ -116,6 +134,24 @@ public final class ElectionBenchmark {
     board.writeLog(driver.getLog());
     timer.printTable(manifest.getRollSize());
     System.out.println("The tally equals the votes. Election id: " + manifest.getElectionId());
+  }
+
+  private void runCascade(List<TrusteeId> mixers) {
+    if (verifier.getProofVerifier() instanceof BayerGrothVerifier proofVerifier) {
+      CascadeParameters parameters = proofVerifier.createParameters(driver.getSnapshot());
+      for (TrusteeId mixer : mixers) {
+        driver.postReady(mixer);
+        runStep(
+            mixer,
+            createProver(mixer),
+            new ShuffleSecrets.BayerGroth(parameters, getListHash(), Hash.generateNonce()));
+      }
+    } else {
+      for (List<TrusteeId> group : splitIntoGroups(mixers)) {
+        mapConcurrently("prepare_shuffle", group, this::prepareMixer)
+            .forEach(this::runPreparedStep);
+      }
+    }
   }
 
   private void runCommitments(List<TrusteeId> group) {
@@ -183,21 +219,22 @@ public final class ElectionBenchmark {
         keepList);
   }
 
-  private void runStep(PreparedMixer mixer) {
+  private void runPreparedStep(PreparedMixer mixer) {
     driver.postMessage(mixer.id(), new ReadyMessage(1, mixer.keepList()));
     timer.runPhase(
         "prepare_verifier", 1, () -> verifier.prepareShuffle(driver.getSnapshot(), mixer.id()));
+    runStep(mixer.id(), mixer.prover(), new ShuffleSecrets.TereliusWikstrom(mixer.factors()));
+  }
+
+  private void runStep(TrusteeId mixer, TrusteeProver prover, ShuffleSecrets secrets) {
     ListHandle input = verifier.getList(driver.getSnapshot(), getListHash());
     driver.postMessage(
-        mixer.id(),
+        mixer,
         timer.callPhase(
             "shuffle",
             1,
             () -> {
-              ShuffleDraft draft =
-                  mixer
-                      .prover()
-                      .shuffleList(new ShuffleSecrets.TereliusWikstrom(mixer.factors()), input);
+              ShuffleDraft draft = prover.shuffleList(secrets, input);
               StoredBlob output = board.storeRecords(draft.output());
               ShuffleDraft.Proof proof = draft.prover().apply(output.reference().id());
               return new ShuffleMessage(
@@ -205,7 +242,7 @@ public final class ElectionBenchmark {
             }));
     requireValid(
         timer.callPhase(
-            "verify_shuffle", 1, () -> verifier.checkShuffle(driver.getSnapshot(), mixer.id())));
+            "verify_shuffle", 1, () -> verifier.checkShuffle(driver.getSnapshot(), mixer)));
     driver.decideReview(driver.getCascade().getPendingShuffle().orElseThrow(), true);
   }
 
