@@ -37,7 +37,8 @@ public record ClusterSizing(
   /**
    * In a short run every JVM would spend a third of its time compiling the same code. These options
    * make compilation cheaper, and reserve the optimizing compiler for arithmetic, ciphers and
-   * hashes (journal/rehearsal-start-up.md).
+   * hashes (journal/rehearsal-start-up.md). Calls stay profiled: without their counts, C2 can
+   * compile a vector kernel that boxes.
    */
   private static final List<String> SHORT_RUN_OPTIONS =
       List.of(
@@ -54,9 +55,6 @@ public record ClusterSizing(
           "-XX:+UnlockDiagnosticVMOptions",
           "-XX:-C1ProfileBranches",
           "-XX:-C1ProfileCheckcasts",
-          "-XX:-C1ProfileCalls",
-          "-XX:-C1ProfileVirtualCalls",
-          "-XX:-C1ProfileInlinedCalls",
           "-XX:TypeProfileLevel=0");
 
   public static ClusterSizing forThisMachine(int rollSize, int replicaCount, int mixerCount) {

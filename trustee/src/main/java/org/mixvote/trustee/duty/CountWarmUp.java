@@ -14,6 +14,7 @@ import org.mixvote.crypto.elgamal.CiphertextList;
 import org.mixvote.crypto.secret.SecretSeed;
 import org.mixvote.election.manifest.ShuffleScheme;
 import org.mixvote.election.verification.BlobRecords;
+import org.mixvote.math.Parallelism;
 import org.mixvote.math.Point;
 import org.mixvote.math.Scalar;
 import org.mixvote.tlog.blob.Blob;
@@ -29,11 +30,17 @@ final class CountWarmUp {
   /** Keeps the warm-up of a small election cheaper than its count. */
   private static final int VOTERS_PER_BALLOT = 4;
 
+  /** A smaller count loses less on scalar kernels than the 3 s of CPU time that compiling takes. */
+  private static final int MINIMUM_VECTORIZED_ROLL_SIZE = 1 << 13;
+
   private static final int STEP_COUNT = 2;
 
   private CountWarmUp() {}
 
   static void runSteps(CommitmentKey commitmentKey, int rollSize, BooleanSupplier isCancelled) {
+    if (rollSize >= MINIMUM_VECTORIZED_ROLL_SIZE && !isCancelled.getAsBoolean()) {
+      Parallelism.warmUpVectorKernels();
+    }
     int ballotCount = Math.min(Math.ceilDiv(rollSize, VOTERS_PER_BALLOT), MAXIMUM_BALLOT_COUNT);
     SecretSeed seed = SecretSeed.generate();
     Scalar secretKey = seed.deriveScalar("warm-up");
