@@ -8,6 +8,7 @@ import java.util.function.IntFunction;
 import java.util.function.Supplier;
 import org.mixvote.math.field.KernelState;
 import org.mixvote.math.field.Rows;
+import org.mixvote.math.parallel.Priority;
 import org.mixvote.math.parallel.WorkerPool;
 
 /**
@@ -69,7 +70,12 @@ public final class Parallelism {
 
   /** Calls {@code action} in this thread; other threads help its loops only when otherwise idle. */
   public static <T> T callAtLowPriority(Supplier<T> action) {
-    return WorkerPool.callAtLowPriority(action);
+    return WorkerPool.callAtPriority(Priority.BACKGROUND, action);
+  }
+
+  /** Calls {@code action} in this thread, and pauses its loops while any other loop runs. */
+  public static <T> T callAtIdlePriority(Supplier<T> action) {
+    return WorkerPool.callAtPriority(Priority.IDLE, action);
   }
 
   /**

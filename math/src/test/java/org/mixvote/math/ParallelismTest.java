@@ -3,10 +3,12 @@ package org.mixvote.math;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import java.time.Duration;
 import java.util.Set;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.Phaser;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -128,5 +130,49 @@ class ParallelismTest extends MultiThreadedTestBase {
     release.complete(true);
     background.join();
     assertThat(counts).containsExactly(1, 1, 1);
+  }
+
+  @Test
+  void idleLoopPausesForAnotherLoopButNeverDeadlocksWithIt() throws Exception {
+    Parallelism.setThreadCount(4);
+    int taskCount = 2;
+    CountDownLatch started = new CountDownLatch(1);
+    CountDownLatch idleTasks = new CountDownLatch(taskCount);
+    CompletableFuture<Void> foreground =
+        CompletableFuture.runAsync(
+            () ->
+                Parallelism.forEachIndex(
+                    2,
+                    _ -> {
+                      started.countDown();
+                      awaitLatch(idleTasks);
+                    }));
+    started.await();
+    Set<Thread> idleThreads = ConcurrentHashMap.newKeySet();
+    long startNanos = System.nanoTime();
+
+    Parallelism.callAtIdlePriority(
+        () -> {
+          Parallelism.forEachIndex(
+              taskCount,
+              _ -> {
+                idleThreads.add(Thread.currentThread());
+                idleTasks.countDown();
+              });
+          return taskCount;
+        });
+
+    foreground.get();
+    assertThat(idleThreads).containsExactly(Thread.currentThread());
+    assertThat(Duration.ofNanos(System.nanoTime() - startNanos))
+        .isGreaterThan(Duration.ofMillis(500));
+  }
+
+  private static void awaitLatch(CountDownLatch latch) {
+    try {
+      latch.await();
+    } catch (InterruptedException exception) {
+      throw new IllegalStateException(exception);
+    }
   }
 }

@@ -9,7 +9,7 @@ import org.jspecify.annotations.Nullable;
 final class Job {
   private final int taskCount;
   private final IntConsumer action;
-  private final boolean isBackground;
+  private final Priority priority;
   private final @Nullable Job parent;
 
   /** The thread whose interruption cancels this job and those nested in it. */
@@ -21,30 +21,30 @@ final class Job {
   private volatile @Nullable Throwable failure;
 
   /** {@code parent} is the job, if any, whose task started this one. */
-  Job(int taskCount, IntConsumer action, boolean isBackground, @Nullable Job parent) {
-    this(taskCount, action, isBackground, parent, parent == null ? null : parent.owner);
+  Job(int taskCount, IntConsumer action, Priority priority, @Nullable Job parent) {
+    this(taskCount, action, priority, parent, parent == null ? null : parent.owner);
   }
 
   private Job(
       int taskCount,
       IntConsumer action,
-      boolean isBackground,
+      Priority priority,
       @Nullable Job parent,
       @Nullable Thread owner) {
     this.parent = parent;
     this.owner = owner;
     this.taskCount = taskCount;
     this.action = action;
-    this.isBackground = isBackground;
+    this.priority = priority;
   }
 
   /** Returns a job without tasks, whose nested jobs fail once the current thread is interrupted. */
   static Job createInterruptible(@Nullable Job parent) {
-    return new Job(0, _ -> {}, false, parent, Thread.currentThread());
+    return new Job(0, _ -> {}, Priority.FOREGROUND, parent, Thread.currentThread());
   }
 
-  boolean isBackground() {
-    return isBackground;
+  Priority getPriority() {
+    return priority;
   }
 
   boolean hasUnclaimedTask() {

@@ -2,7 +2,9 @@ package org.mixvote.math.parallel;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.Condition;
+import java.util.concurrent.locks.LockSupport;
 import java.util.concurrent.locks.ReentrantLock;
 import java.util.function.IntConsumer;
 import java.util.function.Supplier;
@@ -21,7 +23,15 @@ public final class WorkerPool {
     void run(int from, int to);
   }
 
-  private static final ThreadLocal<Boolean> IS_BACKGROUND = ThreadLocal.withInitial(() -> false);
+  /** Longer than most serial sections between the loops of one computation. */
+  private static final long IDLE_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(20);
+
+  /** Bounds the pause before an idle task, in case another job waits for a lock that it holds. */
+  private static final long MAXIMUM_PAUSE_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
+
+  private static final ThreadLocal<Priority> PRIORITY =
+      ThreadLocal.withInitial(() -> Priority.FOREGROUND);
+  private static final ThreadLocal<Boolean> IS_IN_TASK = ThreadLocal.withInitial(() -> false);
   private static final ThreadLocal<@Nullable Job> CURRENT_JOB = new ThreadLocal<>();
   private static final ReentrantLock LOCK = new ReentrantLock();
   private static final Condition JOB_ADDED = LOCK.newCondition();
@@ -31,6 +41,14 @@ public final class WorkerPool {
   private static final List<Job> JOBS = new ArrayList<>();
 
   private static int workerCount;
+
+  /**
+   * The incomplete jobs above {@link Priority#IDLE}, and when the last one ended. Guarded likewise.
+   */
+  private static int activeJobCount;
+
+  private static long activityEndNanos = System.nanoTime() - IDLE_DELAY_NANOS;
+
   private static volatile int threadCount = Runtime.getRuntime().availableProcessors();
 
   private static volatile boolean isBackgroundRestricted;
@@ -57,14 +75,14 @@ public final class WorkerPool {
     threadCount = count;
   }
 
-  /** Calls {@code action} with the jobs that it starts marked as background jobs. */
-  public static <T> T callAtLowPriority(Supplier<T> action) {
-    boolean wasBackground = IS_BACKGROUND.get();
-    IS_BACKGROUND.set(true);
+  /** Calls {@code action}, whose jobs have {@code priority}. */
+  public static <T> T callAtPriority(Priority priority, Supplier<T> action) {
+    Priority outerPriority = PRIORITY.get();
+    PRIORITY.set(priority);
     try {
       return action.get();
     } finally {
-      IS_BACKGROUND.set(wasBackground);
+      PRIORITY.set(outerPriority);
     }
   }
 
@@ -118,12 +136,16 @@ public final class WorkerPool {
   }
 
   private static void runJob(int count, IntConsumer action, Runnable callerAction) {
-    Job job = new Job(count, action, IS_BACKGROUND.get(), CURRENT_JOB.get());
+    Job job = new Job(count, action, PRIORITY.get(), CURRENT_JOB.get());
     addJob(job);
     try {
       callerAction.run();
     } finally {
       while (job.hasUnclaimedTask()) {
+        // A worker that paused inside a task would be lost to the other jobs.
+        if (job.getPriority() == Priority.IDLE && !IS_IN_TASK.get()) {
+          awaitIdleness();
+        }
         runTask(job);
       }
       for (Job nested = awaitNestedJob(job); nested != null; nested = awaitNestedJob(job)) {
@@ -144,6 +166,9 @@ public final class WorkerPool {
             .start(() -> runWorker(workerIndex));
       }
       JOBS.add(job);
+      if (job.getPriority() != Priority.IDLE) {
+        activeJobCount++;
+      }
       JOB_ADDED.signalAll();
       if (CURRENT_JOB.get() != null) {
         JOB_NESTED_OR_COMPLETED.signalAll();
@@ -182,16 +207,23 @@ public final class WorkerPool {
   }
 
   private static void runTask(Job job) {
-    boolean wasBackground = IS_BACKGROUND.get();
+    Priority outerPriority = PRIORITY.get();
+    boolean wasInTask = IS_IN_TASK.get();
     Job outerJob = CURRENT_JOB.get();
-    IS_BACKGROUND.set(job.isBackground());
+    PRIORITY.set(job.getPriority());
+    IS_IN_TASK.set(true);
     CURRENT_JOB.set(job);
     boolean isComplete = job.runNextTask();
     CURRENT_JOB.set(outerJob);
-    IS_BACKGROUND.set(wasBackground);
+    IS_IN_TASK.set(wasInTask);
+    PRIORITY.set(outerPriority);
     if (isComplete) {
       LOCK.lock();
       try {
+        if (job.getPriority() != Priority.IDLE) {
+          activeJobCount--;
+          activityEndNanos = System.nanoTime();
+        }
         JOB_NESTED_OR_COMPLETED.signalAll();
       } finally {
         LOCK.unlock();
@@ -200,32 +232,53 @@ public final class WorkerPool {
   }
 
   private static Job awaitJob(int workerIndex) {
-    LOCK.lock();
-    try {
-      while (true) {
+    while (true) {
+      LOCK.lock();
+      try {
         Job job = workerIndex < threadCount - 1 ? findJob() : null;
         boolean isReserved = isBackgroundRestricted && workerIndex >= threadCount / 4;
-        if (job != null && !(isReserved && job.isBackground())) {
+        if (job == null || (isReserved && job.getPriority() != Priority.FOREGROUND)) {
+          JOB_ADDED.awaitUninterruptibly();
+        } else if (job.getPriority() != Priority.IDLE || isIdle()) {
           return job;
+        } else {
+          var _ = JOB_ADDED.awaitNanos(IDLE_DELAY_NANOS);
         }
-        JOB_ADDED.awaitUninterruptibly();
+      } catch (InterruptedException _) {
+        // Nothing interrupts a worker, and it would only look for a job again.
+      } finally {
+        LOCK.unlock();
       }
-    } finally {
-      LOCK.unlock();
     }
   }
 
-  /** Returns the oldest foreground job that has work left, or else the oldest background job. */
+  /** Returns the oldest job of the highest priority that has work left. */
   private static @Nullable Job findJob() {
-    Job backgroundJob = null;
+    Job best = null;
     for (Job job : JOBS) {
-      if (job.hasUnclaimedTask()) {
-        if (!job.isBackground()) {
-          return job;
-        }
-        backgroundJob = backgroundJob == null ? job : backgroundJob;
+      if (job.hasUnclaimedTask()
+          && (best == null || job.getPriority().compareTo(best.getPriority()) < 0)) {
+        best = job;
       }
     }
-    return backgroundJob;
+    return best;
+  }
+
+  private static void awaitIdleness() {
+    long deadlineNanos = System.nanoTime() + MAXIMUM_PAUSE_NANOS;
+    while (!isIdle()
+        && System.nanoTime() - deadlineNanos < 0
+        && !Thread.currentThread().isInterrupted()) {
+      LockSupport.parkNanos(IDLE_DELAY_NANOS);
+    }
+  }
+
+  private static boolean isIdle() {
+    LOCK.lock();
+    try {
+      return activeJobCount == 0 && System.nanoTime() - activityEndNanos >= IDLE_DELAY_NANOS;
+    } finally {
+      LOCK.unlock();
+    }
   }
 }

@@ -81,7 +81,14 @@ public record DutyContext(
 
   /** The cascade waits for a mixer's shuffle but not for its verification, unlike a replica's. */
   <T> T callAtVerificationPriority(Supplier<T> work) {
-    return self.isMixer() ? Parallelism.callAtLowPriority(work) : work.get();
+    boolean mayStillShuffle =
+        getNewestSnapshot()
+            .cascade()
+            .filter(
+                cascade ->
+                    cascade.getSealedListHash().isEmpty() && cascade.findShuffle(self).isEmpty())
+            .isPresent();
+    return self.isMixer() && mayStillShuffle ? Parallelism.callAtIdlePriority(work) : work.get();
   }
 
   AnnouncedShuffle openAnnouncedShuffle(Lease lease) {
