@@ -44,6 +44,23 @@ final class OrderSamples {
             },
             "mixer 0: shuffle.encoding",
             "mixer 2: ccpos.opening"),
+        selectBayerGroth(
+            createSample(
+                "bayer-groth-cancelled-with-undecided-shuffles",
+                run -> {
+                  TurnSamples.postUndecidedSteps(run);
+                  cancelElection(run);
+                },
+                "mixer 0: zero.left",
+                "mixer 2: list.sum")),
+        selectBayerGroth(
+            createSample(
+                "bayer-groth-cancelled-during-a-lease",
+                run -> {
+                  run.runHonestStep(ofMixer(0));
+                  run.trustees.acquireLease(ofMixer(1));
+                  cancelElection(run);
+                })),
         createSample(
             "cancelled-under-embargo",
             run -> {
@@ -186,6 +203,11 @@ final class OrderSamples {
         name,
         start.andThen(run -> run.insertEntry(entryFactory.apply(run).toEntry())),
         "entry." + code);
+  }
+
+  private static Sample selectBayerGroth(Sample sample) {
+    return sample.withSettings(
+        builder -> builder.setRuleSettings(TestElection.VERSION_4_RULE_SETTINGS));
   }
 
   private static Sample createSample(
