@@ -10,11 +10,12 @@
 | Parallel | 32 | 16 | 6 min 19 s | 20.1 GiB |
 | Parallel | 10 | 5 | 8 min 29 s | |
 | Parallel | 6 | 3 | 12 min 40 s | 6.6 GiB |
+| Parallel | 4 | 2 | 21 min 41 s | |
 | Parallel | 2 | 1 | 36 min 28 s | 4.2 GiB |
 
 **Method.** One run each, from a fresh clone with a filled Maven cache, on a VM with 32 Zen 5 vCPUs. Memory is the sum over the checkout's processes, sampled every 3 s.
-The runs on 28 and 32 cores shared their cores with other builds, at load averages up to 165; the others had their cores to themselves. The suite grew from 2,882 to 3,181 tests
-over these runs. No parallel run was wholly green: each had failures of the commit under test, such as a rule that was specified before it was implemented. None depended on timing.
+The runs on 28 and 32 cores shared their cores with other builds, at load averages up to 165; the others had their cores to themselves. The suite grew from 2,882 to 3,438 tests
+over these runs. The run on 4 cores passed. Each other parallel run had failures of the commit under test, such as a rule that was specified before it was implemented. None depended on timing.
 On the same sources, both runners counted 2,882 tests; the new one adds two builds and six checks to its total.
 
 **Where the time goes** on 32 cores: 25 s of building, then the longest class, `DeploymentGuideTest`, with 349 s. On two cores of its own it takes 159 s, so an idle machine
