@@ -96,12 +96,12 @@ public final class PrecomputationCheck {
     }
     try {
       TrusteeProgress progress = fetchProgress(admin.get());
-      return progress.precomputationFinished()
-              && progress.verifiedCommitmentCount() >= acceptedCount
-          ? Optional.empty()
-          : Optional.of(
-              "has verified %s of %s commitments"
-                  .formatted(progress.verifiedCommitmentCount(), acceptedCount));
+      if (progress.verifiedCommitmentCount() < acceptedCount) {
+        return Optional.of(
+            "has verified %s of %s commitments"
+                .formatted(progress.verifiedCommitmentCount(), acceptedCount));
+      }
+      return progress.precomputationFinished() ? Optional.empty() : Optional.of("has not finished");
     } catch (IOException | HttpStatusException _) {
       return Optional.of("does not answer");
     }
