@@ -2,11 +2,12 @@ import assert from "node:assert/strict";
 import { test } from "node:test";
 import version2 from "../../docs/specification/vectors-2.json";
 import version3 from "../../docs/specification/vectors-3.json";
+import version4 from "../../docs/specification/vectors-4.json";
 import version1 from "../../docs/specification/vectors.json";
 import { computeHash, concatBytes, hex } from "../src/protocol/encoding";
 import { encodePoint, encodeScalar, GENERATOR } from "../src/protocol/group";
 import { hashLeaf } from "../src/protocol/merkle";
-import { verifyManifest } from "../src/verifier/election";
+import { hasCommitments, verifyManifest } from "../src/verifier/election";
 import { decodeRecords, IDENTITY } from "../src/verifier/math/points";
 import { hashTree } from "../src/verifier/proofs/byte-tree";
 import { evaluateCommitments } from "../src/verifier/proofs/key-generation";
@@ -19,7 +20,7 @@ import {
 import { ElectionState } from "../src/verifier/state/election-state";
 import { verifyFiles } from "./verifier/samples";
 
-for (const [index, vectors] of [version1, version2, version3].entries()) {
+for (const [index, vectors] of [version1, version2, version3, version4].entries()) {
   const version = index + 1;
   const values: Record<string, string> = vectors.values;
   const files = new Map(
@@ -41,18 +42,23 @@ for (const [index, vectors] of [version1, version2, version3].entries()) {
     );
   });
 
-  test(`reproduces the vectors of the hash inputs, version ${version}`, () => {
-    for (const [name, tree] of Object.entries({ "the scalar 1": 1n, G: GENERATOR, O: IDENTITY })) {
-      const expectedHash = computeHash(hex.decode(values[`tree of ${name}`]!));
-      assert.equal(hex.encode(hashTree(tree)), hex.encode(expectedHash), name);
-    }
-    const rho = computeRho(election.id);
-    assertValue("rho", rho);
-    assertValue('RO("generators")', queryOracle(rho, "generators"));
-    assertValue("h", ...deriveGenerators(rho, election.manifest.roll.size).map(encodePoint));
-    assertValue("the first 3 of exponents(rho)", ...deriveExponents(rho, 3).map(encodeScalar));
-    assertValue("mixer 0: author", election.committees.mixer.members[0]!.authorHash);
-  });
+  if (hasCommitments(election))
+    test(`reproduces the vectors of the hash inputs, version ${version}`, () => {
+      for (const [name, tree] of Object.entries({
+        "the scalar 1": 1n,
+        G: GENERATOR,
+        O: IDENTITY,
+      })) {
+        const expectedHash = computeHash(hex.decode(values[`tree of ${name}`]!));
+        assert.equal(hex.encode(hashTree(tree)), hex.encode(expectedHash), name);
+      }
+      const rho = computeRho(election.id);
+      assertValue("rho", rho);
+      assertValue('RO("generators")', queryOracle(rho, "generators"));
+      assertValue("h", ...deriveGenerators(rho, election.manifest.roll.size).map(encodePoint));
+      assertValue("the first 3 of exponents(rho)", ...deriveExponents(rho, 3).map(encodeScalar));
+      assertValue("mixer 0: author", election.committees.mixer.members[0]!.authorHash);
+    });
 
   test(`reproduces the vectors of the state, version ${version}`, () => {
     const state = new ElectionState(election, files.get(`blob/${election.manifest.roll.hash}/0`)!);

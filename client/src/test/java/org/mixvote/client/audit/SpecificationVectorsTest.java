@@ -23,6 +23,7 @@ import org.mixvote.client.board.BoardSource;
 import org.mixvote.common.Directories;
 import org.mixvote.common.Hash;
 import org.mixvote.election.entry.ReadyMessage;
+import org.mixvote.election.entry.RevocationReason;
 import org.mixvote.election.json.Json;
 import org.mixvote.election.manifest.RuleSettings;
 import org.mixvote.election.result.QuestionTally;
@@ -47,7 +48,7 @@ class SpecificationVectorsTest {
   @TempDir private Path archive;
 
   @ParameterizedTest
-  @ValueSource(strings = {"vectors.json", "vectors-2.json", "vectors-3.json"})
+  @ValueSource(strings = {"vectors.json", "vectors-2.json", "vectors-3.json", "vectors-4.json"})
   void committedElectionVerifiesAndGivesTheCommittedValues(String fileName) throws IOException {
     Vectors vectors =
         Json.decode(Files.readAllBytes(Path.of("../docs/specification", fileName)), Vectors.class);
@@ -60,20 +61,30 @@ class SpecificationVectorsTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"2, 20", "3, 21"})
+  @CsvSource({"2, 20", "3, 21", "4, 21"})
   void newVectorsCoverEveryEntryType(int version, int typeCount) throws IOException {
     RuleSettings settings =
-        (version == 2 ? TestElection.RULE_SETTINGS : TestElection.VERSION_3_RULE_SETTINGS)
+        List.of(
+                TestElection.RULE_SETTINGS,
+                TestElection.VERSION_3_RULE_SETTINGS,
+                TestElection.VERSION_4_RULE_SETTINGS)
+            .get(version - 2)
             .withEmbargoTime(TestElection.CLOSING_TIME.plusHours(1));
     SampleElection run =
         new SampleElection(
             new TestElection(
-                1, 4, 4, builder -> builder.setMinimumBallotCount(3).setRuleSettings(settings)));
+                1,
+                4,
+                version < 4 ? 4 : 5,
+                builder -> builder.setMinimumBallotCount(3).setRuleSettings(settings)));
     if (version == 2) {
       ValidSamples.removeCheatingDealer(run);
       run.driver.openPolls();
     } else {
       VerifiableShareSamples.runReturningMixer(run);
+    }
+    if (version >= 4) {
+      run.driver.appendEntry(run.election.createRevocation(4, 0, RevocationReason.PAPER));
     }
     runElection(run);
     run.writeArchive(archive);
@@ -99,8 +110,7 @@ class SpecificationVectorsTest {
     run.trustees.acquireLease(ofMixer(0));
     run.driver.expireLease();
     run.driver.postMessage(
-        ofMixer(0),
-        new ReadyMessage(2, run.driver.getCascade().findKeepList(ofMixer(0)).orElseThrow()));
+        ofMixer(0), new ReadyMessage(false, 2, run.driver.getCascade().findKeepList(ofMixer(0))));
     run.trustees.decideShuffle(run.trustees.createShuffle(UnaryOperator.identity()), true);
     run.finishCascade();
     run.driver.appendTick(embargoTimeMs);

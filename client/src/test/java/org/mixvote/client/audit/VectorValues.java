@@ -68,13 +68,15 @@ final class VectorValues {
     source.openLog(snapshot.manifest().getLogIdentity()).scanEntries(0, entries::addAll);
     vectors.addEntries(entries);
     vectors.addCeremonies();
-    vectors.addPrimitives();
-    TrusteeId author =
-        snapshot.cascade().orElseThrow().getAcceptedShuffles().getFirst().getAuthor();
-    ShuffleTranscript transcript =
-        new CascadeVerifier(snapshot.manifest(), source).openShuffle(snapshot, author);
-    vectors.addCommitment(author, transcript.commitment());
-    vectors.addShuffle(author, transcript);
+    if (snapshot.manifest().getShuffleScheme().hasCommitments()) {
+      vectors.addPrimitives();
+      TrusteeId author =
+          snapshot.cascade().orElseThrow().getAcceptedShuffles().getFirst().getAuthor();
+      ShuffleTranscript transcript =
+          new CascadeVerifier(snapshot.manifest(), source).openShuffle(snapshot, author);
+      vectors.addCommitment(author, transcript.commitment());
+      vectors.addShuffle(author, transcript);
+    }
     vectors.addDecryption();
     return vectors.values;
   }
