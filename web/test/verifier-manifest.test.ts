@@ -122,6 +122,18 @@ test("the presentation has one encoding and needs version 4", () => {
     assert.throws(() => verifyText(invalidText), expectedError);
 });
 
+test("an allowance needs version 4, and covers both turns", () => {
+  const addAllowance = (text: string, allowanceMs: number) =>
+    text.replace('},"replicas":', `,"allowance_ms":${allowanceMs}$&`);
+  assert.equal(
+    verifyText(addAllowance(VERSION_4_TEXT, 32_000)).manifest.rules!.allowance_ms,
+    32_000,
+  );
+  assert.throws(() => verifyText(addAllowance(VERSION_4_TEXT, 31_999)), /31999 is below/);
+  assert.throws(() => verifyText(addAllowance(VERSION_4_TEXT, 604_800_001)), /allowance_ms/);
+  assert.throws(() => verifyText(addAllowance(VERSION_2_TEXT, 32_000)), /no key allowance_ms/);
+});
+
 test("a manifest of version 4 names its shuffle proof", () => {
   assert.deepEqual(verifyText(VERSION_4_TEXT).rules.shuffle, BAYER_GROTH);
   const text = VERSION_4_TEXT.replace('bayer-groth","round_limit":1', 'terelius-wikstrom"');

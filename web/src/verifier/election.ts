@@ -73,6 +73,16 @@ function verifyKeys({ replicas, mixers, registrars }: Manifest): void {
   requireContent(new Set(keys).size === keys.length, "a key occurs twice");
 }
 
+function verifyAllowance({ format_version, rules }: Manifest): void {
+  if (rules?.allowance_ms === undefined) return;
+  requireContent(format_version >= 4, `version ${format_version} has no key allowance_ms`);
+  const minimumMs = rules.cascade.first_turn_ms + rules.cascade.second_turn_ms;
+  requireContent(
+    rules.allowance_ms >= minimumMs,
+    `allowance_ms ${rules.allowance_ms} is below both turns' ${minimumMs}`,
+  );
+}
+
 function computeThresholds(role: Role, size: number) {
   if (role === "replica") {
     requireContent(size % 3 === 1, `the replica count is ${size}, expected 3f + 1`);
@@ -178,6 +188,7 @@ export function verifyManifest(bytes: Uint8Array, pinnedId: Uint8Array): Electio
     hasCommitments(election) || manifest.rules!.cascade.commitment_lead_ms === 0,
     "commitment_lead_ms must be 0, because the shuffle proof has no commitments",
   );
+  verifyAllowance(manifest);
   verifyKeys(manifest);
   verifyRollSignatures(manifest);
   const committees = {
