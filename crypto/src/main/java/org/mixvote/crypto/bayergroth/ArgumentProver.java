@@ -27,7 +27,8 @@ final class ArgumentProver {
     ProverContext context =
         new ProverContext(parameters, masks, masks.deriveNonceSeed(statement), writer);
 
-    writer.writePoints(masks.cA);
+    masks.commitAll();
+    writer.writePoints(masks.cA.computeAll());
     ScalarArray b = exponentFunction.apply(writer.deriveChallenge("x"));
     List<ScalarArray> rows = Vectors.splitRows(b, m);
     List<Scalar> rB = context.deriveNonces("rB", m);

@@ -7,8 +7,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.ExecutorService;
-import java.util.concurrent.Executors;
 import org.mixvote.crypto.elgamal.Ciphertext;
 import org.mixvote.crypto.elgamal.ListHandle.Component;
 import org.mixvote.crypto.records.IndexRange;
@@ -22,9 +20,6 @@ import org.mixvote.math.ScalarArray;
  * cores compute them while the input still arrives.
  */
 final class BlockSums {
-  /** A list of less than this fraction of a segment is not worth a thread. */
-  private static final int SEGMENT_FRACTION_FOR_THREAD = 16;
-
   private record Part(Component component, IndexRange segment) {}
 
   private final CascadeParameters parameters;
@@ -34,42 +29,14 @@ final class BlockSums {
   /** The sum for each block. */
   private final Map<Part, List<Point>> sumsByPart = new ConcurrentHashMap<>();
 
-  /** Starts its thread with the first task. */
-  private final ExecutorService executor =
-      Executors.newSingleThreadExecutor(Thread.ofPlatform().daemon().name("block-sums").factory());
-
   BlockSums(CascadeParameters parameters, ScalarArray c, PermutedList output) {
     this.parameters = parameters;
     this.c = c;
     this.output = output;
   }
 
-  /** Sums a finished segment of the input order in the background. */
-  @SuppressWarnings("FutureReturnValueIgnored") // finish() repeats a task that has failed.
-  void scheduleSegment(Component component, IndexRange segment) {
-    if (Parallelism.getThreadCount() > 1
-        && output.size() > parameters.segmentSize() / SEGMENT_FRACTION_FOR_THREAD) {
-      executor.submit(
-          () ->
-              Parallelism.callAtLowPriority(
-                  () ->
-                      Parallelism.callInterruptibly(
-                          () -> sumSegment(List.of(component), segment))));
-    }
-  }
-
-  /** Lets the background thread end after the scheduled segments. */
-  void endScheduling() {
-    executor.shutdown();
-  }
-
-  void cancelScheduled() {
-    executor.shutdownNow();
-  }
-
-  /** Computes what is missing at the caller's priority, and returns the sum for each block. */
+  /** Computes what is missing, and returns the sum for each block. */
   List<Ciphertext> finish() {
-    cancelScheduled();
     int blockCount = parameters.dimensions().getBlockCount();
     List<Ciphertext> sums = new ArrayList<>(Collections.nCopies(blockCount, Ciphertext.IDENTITY));
     for (IndexRange segment : parameters.splitList()) {
@@ -93,8 +60,8 @@ final class BlockSums {
     return Objects.requireNonNull(sumsByPart.get(new Part(component, segment)));
   }
 
-  /** Stores and returns the sums by block and component. */
-  private List<List<Point>> sumSegment(List<Component> components, IndexRange segment) {
+  /** Sums a segment of the input order, whose {@code components} must be re-encrypted. */
+  void sumSegment(List<Component> components, IndexRange segment) {
     int[][] offsetsByBlock = groupByBlock(segment);
     List<List<Point>> sums =
         Parallelism.mapIndexes(
@@ -104,7 +71,6 @@ final class BlockSums {
       sumsByPart.put(
           new Part(component, segment), sums.stream().map(block -> block.get(index)).toList());
     }
-    return sums;
   }
 
   private List<Point> sumBlock(List<Component> components, IndexRange segment, int[] offsets) {

@@ -7,6 +7,7 @@ import org.mixvote.common.Hash;
 import org.mixvote.crypto.elgamal.Ciphertext;
 import org.mixvote.crypto.elgamal.CiphertextList;
 import org.mixvote.crypto.records.IndexRange;
+import org.mixvote.math.FixedBaseTable;
 import org.mixvote.math.Point;
 import org.mixvote.math.Scalar;
 import org.mixvote.math.ScalarArray;
@@ -37,6 +38,20 @@ public record CascadeParameters(
         electionKey,
         ProofDimensions.derive(ballotCount, roundLimit),
         DEFAULT_SEGMENT_SIZE);
+  }
+
+  /** Builds the tables that a prover otherwise builds first: 128 MB for 4,000,000 ballots. */
+  public void prepareProving() {
+    commitmentKey.prepareProving(dimensions.getBallotCount());
+    var _ = getEncryptionTables();
+  }
+
+  /** Returns the tables of {@code G} and {@code Y}. */
+  List<FixedBaseTable> getEncryptionTables() {
+    int ballotCount = dimensions.getBallotCount();
+    return List.of(
+        FixedBaseTable.forGenerator(ballotCount),
+        commitmentKey.getKeyTable(electionKey, ballotCount));
   }
 
   /** Returns {@code context} of section 4: with the mixer's seed, it determines the output. */

@@ -5,6 +5,7 @@ import java.util.NavigableMap;
 import java.util.Optional;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 import org.mixvote.common.ByteWriter;
 import org.mixvote.common.Hash;
 import org.mixvote.math.FixedBaseTable;
@@ -27,7 +28,10 @@ public final class CommitmentKey {
   private static final int MAXIMUM_TABLE_SIZE = 1 << 17;
   private static final int CANDIDATES_PER_RANGE = 1024;
 
+  private record KeyTable(Point key, int ballotCount, FixedBaseTable table) {}
+
   private final Hash electionId;
+  private volatile @Nullable KeyTable keyTable;
   private PointArray generators = PointArray.allocate(0);
   private int candidateCount;
 
@@ -50,6 +54,19 @@ public final class CommitmentKey {
         && findTable(columnCount).isEmpty()) {
       tables.put(columnCount, new GeneratorTable(points));
     }
+  }
+
+  /** Keeps the table of the last {@code electionKey}, since this object lasts for the election. */
+  FixedBaseTable getKeyTable(Point electionKey, int ballotCount) {
+    KeyTable current = keyTable;
+    if (current == null
+        || !current.key().equals(electionKey)
+        || current.ballotCount() < ballotCount) {
+      current =
+          new KeyTable(electionKey, ballotCount, FixedBaseTable.create(electionKey, ballotCount));
+      keyTable = current;
+    }
+    return current.table();
   }
 
   Hash getElectionId() {

@@ -4,7 +4,6 @@ import java.util.List;
 import org.mixvote.common.Hash;
 import org.mixvote.crypto.secret.BulkSecrets;
 import org.mixvote.crypto.secret.SecretSeed;
-import org.mixvote.math.Parallelism;
 import org.mixvote.math.Point;
 import org.mixvote.math.Scalar;
 import org.mixvote.math.ScalarArray;
@@ -14,10 +13,16 @@ import org.mixvote.math.ScalarArray;
  * answer only one set of challenges. The names follow section 7.
  */
 final class Masks {
-  record CommittedRow(ScalarArray values, Scalar randomness, Point commitment) {}
+  /** Element {@code index} of {@code commitments} commits to {@code values}. */
+  record CommittedRow(
+      ScalarArray values, Scalar randomness, LazyCommitments commitments, int index) {
+    Point commitment() {
+      return commitments.computePoint(index);
+    }
+  }
 
   final List<Scalar> rA;
-  final List<Point> cA;
+  final LazyCommitments cA;
 
   /** {@code L_0}. */
   final CommittedRow left;
@@ -35,7 +40,7 @@ final class Masks {
 
   final ScalarArray c;
   final ScalarArray rF;
-  final List<Point> cF;
+  final LazyCommitments cF;
 
   private final SecretSeed seed;
 
@@ -49,7 +54,7 @@ final class Masks {
     List<Scalar> indexRandomness = deriveVector("rA", m).toList();
     rA = indexRandomness;
     cA =
-        Parallelism.mapIndexes(
+        new LazyCommitments(
             m, k -> key.commitWithoutTable(witness.getIndexRow(k, n), indexRandomness.get(k)));
 
     ScalarArray valueMasks = deriveVector("d", n);
@@ -63,15 +68,23 @@ final class Masks {
             valueMasks,
             delta.slice(0, n - 1).multiply(valueMasks.slice(1, n)).multiply(Scalar.of(-1)));
     List<Scalar> randomness = deriveVector("rL0 rRm rV0 rV1", rows.size()).toList();
-    List<Point> commitments = key.commitRows(rows, randomness);
-    left = new CommittedRow(rows.get(0), randomness.get(0), commitments.get(0));
-    right = new CommittedRow(rows.get(1), randomness.get(1), commitments.get(1));
-    d = new CommittedRow(rows.get(2), randomness.get(2), commitments.get(2));
-    constantTerms = new CommittedRow(rows.get(3), randomness.get(3), commitments.get(3));
+    LazyCommitments commitments =
+        new LazyCommitments(rows.size(), k -> key.commit(rows.get(k), randomness.get(k)));
+    left = new CommittedRow(rows.get(0), randomness.get(0), commitments, 0);
+    right = new CommittedRow(rows.get(1), randomness.get(1), commitments, 1);
+    d = new CommittedRow(rows.get(2), randomness.get(2), commitments, 2);
+    constantTerms = new CommittedRow(rows.get(3), randomness.get(3), commitments, 3);
 
     c = deriveVector("c", dimensions.getBlockSize());
     rF = deriveVector("rF", dimensions.getBlockRowCount());
-    cF = key.commitRows(Vectors.splitRows(c, rF.size()), rF.toList());
+    List<ScalarArray> baseRows = Vectors.splitRows(c, rF.size());
+    List<Scalar> baseRandomness = rF.toList();
+    cF = new LazyCommitments(rF.size(), j -> key.commit(baseRows.get(j), baseRandomness.get(j)));
+  }
+
+  /** Computes the commitments that are still missing. */
+  void commitAll() {
+    List.of(cA, left.commitments(), cF).forEach(LazyCommitments::computeAll);
   }
 
   /** Returns the seed of the random values that are drawn once the output is fixed. */

@@ -80,7 +80,7 @@ final class MultiExponentiationProver {
     Scalar betaF = nonces.get(0);
     Scalar sigmaF = nonces.get(1);
     Scalar tauF = nonces.get(2);
-    writer.writePoints(masks.cF);
+    writer.writePoints(masks.cF.computeAll());
     writer.writePoints(List.of(context.getKey().commit(betaF, sigmaF)));
     writer.writePair(maskSum.add(parameters.encrypt(betaF, tauF)));
 

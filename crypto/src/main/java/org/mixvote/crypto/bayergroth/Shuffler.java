@@ -1,6 +1,7 @@
 package org.mixvote.crypto.bayergroth;
 
 import java.util.Arrays;
+import java.util.List;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.BiConsumer;
 import org.mixvote.common.Hash;
@@ -12,8 +13,10 @@ import org.mixvote.crypto.records.IndexRange;
 import org.mixvote.crypto.records.RecordSource;
 import org.mixvote.crypto.secret.SecretSeed;
 import org.mixvote.crypto.shuffle.ShuffleWitness;
+import org.mixvote.math.FixedBaseTable;
 import org.mixvote.math.Parallelism;
 import org.mixvote.math.PointArray;
+import org.mixvote.math.ScalarArray;
 
 /**
  * One mixer's re-encryption and permutation of one list. The output is a function of the mixer's
@@ -52,9 +55,11 @@ public final class Shuffler {
             outputIndexes[permutation[index]] = index;
           }
         });
-    CiphertextList identities =
-        CiphertextList.encryptIdentities(
-            parameters.electionKey(), witness.factors().gather(outputIndexes));
+    ScalarArray factors = witness.factors().gather(outputIndexes);
+    List<FixedBaseTable> tables = parameters.getEncryptionTables();
+    List<PointArray> points =
+        Parallelism.mapIndexes(2, index -> tables.get(index).multiply(factors));
+    CiphertextList identities = new CiphertextList(points.get(0), points.get(1));
     output = new PermutedList(identities, permutation, outputIndexes);
   }
 
@@ -65,14 +70,14 @@ public final class Shuffler {
   }
 
   /**
-   * Derives and commits to the masks of one proof, before, during or after the shuffle.
+   * Derives the masks of one proof, which takes little time, before, during or after the shuffle.
    *
    * <p>{@code salt} must be fresh, as from {@link Hash#generateNonce}. With a logged salt, the
    * caller must release nothing unless the output and the proof have the logged ids.
    */
   public StepProver prepareProver(Hash salt) {
     return Parallelism.callInterruptibly(
-        () -> new StepProver(this, new Masks(parameters, witness, salt)));
+        () -> new StepProver(parameters, this, new Masks(parameters, witness, salt)));
   }
 
   /**

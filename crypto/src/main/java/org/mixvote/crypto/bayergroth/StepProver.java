@@ -1,5 +1,8 @@
 package org.mixvote.crypto.bayergroth;
 
+import java.util.List;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
 import java.util.concurrent.atomic.AtomicBoolean;
 import org.mixvote.common.Hash;
 import org.mixvote.crypto.elgamal.ListHandle;
@@ -8,26 +11,48 @@ import org.mixvote.math.Parallelism;
 
 /** One attempt to prove a {@link Shuffler}'s step. A retry needs a new prover and a new salt. */
 public final class StepProver {
+  /** A list of less than this fraction of a segment is not worth a thread. */
+  private static final int SEGMENT_FRACTION_FOR_THREAD = 16;
+
   private final Shuffler shuffler;
+  private final boolean usesBackground;
   private final Masks masks;
   private final BlockSums blockSums;
   private final AtomicBoolean isUsed = new AtomicBoolean();
 
-  StepProver(Shuffler shuffler, Masks masks) {
+  /** Starts its thread with the first task. */
+  private final ExecutorService background =
+      Executors.newSingleThreadExecutor(
+          Thread.ofPlatform().daemon().name("proof-preparation").factory());
+
+  StepProver(CascadeParameters parameters, Shuffler shuffler, Masks masks) {
+    usesBackground =
+        Parallelism.getThreadCount() > 1
+            && parameters.dimensions().getBallotCount()
+                > parameters.segmentSize() / SEGMENT_FRACTION_FOR_THREAD;
     this.shuffler = shuffler;
     this.masks = masks;
     blockSums = shuffler.createBlockSums(masks);
   }
 
-  /** Like {@link Shuffler#shuffle}, but idle cores meanwhile start on the proof. */
+  /** Commits to the masks now, which is otherwise left to idle cores and to {@link #prove}. */
+  public void commitMasks() {
+    Parallelism.runInterruptibly(masks::commitAll);
+  }
+
+  /** Like {@link Shuffler#shuffle}, but idle cores work on the proof until {@link #prove}. */
   public ListHandle shuffle(ListHandle input) {
     try {
-      return shuffler.shuffle(input, blockSums::scheduleSegment);
+      scheduleTask(masks::commitAll);
+      return shuffler.shuffle(
+          input,
+          (component, segment) ->
+              scheduleTask(() -> blockSums.sumSegment(List.of(component), segment)));
     } catch (RuntimeException exception) {
-      blockSums.cancelScheduled();
+      background.shutdownNow();
       throw exception;
     } finally {
-      blockSums.endScheduling();
+      background.shutdown();
     }
   }
 
@@ -42,10 +67,15 @@ public final class StepProver {
     if (isUsed.getAndSet(true)) {
       throw new IllegalStateException("the masks have already been used for a proof");
     }
-    try {
-      return Parallelism.callInterruptibly(() -> shuffler.prove(outputId, masks, blockSums));
-    } finally {
-      blockSums.cancelScheduled();
+    background.shutdownNow();
+    return Parallelism.callInterruptibly(() -> shuffler.prove(outputId, masks, blockSums));
+  }
+
+  @SuppressWarnings("FutureReturnValueIgnored") // prove() repeats the work of a failed task.
+  private void scheduleTask(Runnable task) {
+    if (usesBackground && !background.isShutdown()) {
+      background.submit(
+          () -> Parallelism.runAtLowPriority(() -> Parallelism.runInterruptibly(task)));
     }
   }
 }

@@ -48,9 +48,13 @@ final class BayerGrothStep {
     StepProver prover =
         timer.measureStep(
             Step.PRECOMPUTE,
-            () ->
-                Shuffler.prepare(parameters, SecretSeed.generate(), author, inputId)
-                    .prepareProver(Hash.generateNonce()));
+            () -> {
+              StepProver prepared =
+                  Shuffler.prepare(parameters, SecretSeed.generate(), author, inputId)
+                      .prepareProver(Hash.generateNonce());
+              prepared.commitMasks();
+              return prepared;
+            });
     return timer.measureStep(
         Step.SHUFFLE,
         () -> {

@@ -3,6 +3,7 @@ package org.mixvote.trustee.duty;
 import java.util.Optional;
 import java.util.function.BooleanSupplier;
 import org.mixvote.common.Hash;
+import org.mixvote.crypto.bayergroth.CascadeParameters;
 import org.mixvote.crypto.elgamal.ListHandle;
 import org.mixvote.election.entry.ReadyMessage;
 import org.mixvote.election.entry.ShuffleMessage;
@@ -42,7 +43,17 @@ final class BayerGrothPreparation implements ShufflePreparation {
       timer.endPhase("generators");
       Parallelism.runAtLowPriority(
           () -> CountWarmUp.runSteps(verifier.getCommitmentKey(), rollSize, this::isWarmUpOver));
-      timer.endStep("compile");
+      timer.endPhase("compile");
+      if (context.self().isMixer()) {
+        Parallelism.runAtLowPriority(
+            CascadeParameters.create(
+                    verifier.getCommitmentKey(),
+                    snapshot.getElectionKey().orElseThrow(),
+                    rollSize,
+                    0)
+                ::prepareProving);
+      }
+      timer.endStep("key_tables");
       isPrepared = true;
     }
   }
