@@ -22,10 +22,12 @@ All times are from 2 shared vCPUs, one run each, with 10,000 reissues and 10,000
 | --- | --- |
 | One replica, 400,000 or 4,000,000 voters | 19 s |
 | Four replicas on the same two cores | 68 s, logged in roll-index order |
+| One replica, ten times as many changes | 139 s; `sign` takes 25–28 s, `letters` 37 s, and the outcomes file 265 MB |
 | One replica, a mixer and a client that casts 2,500 ballots a second, on the same two cores | 35 s |
 
 In the last case, the median cast rose from 25 to 42–44 ms, and the p99 from 46 to 124–175 ms. Of the revocations, 3,908 lost to a ballot and 2,388 refused a later one;
-no voter had both. Seven replicas on their own machines have not been measured.
+no voter had both. A batch of 8,000 on four replicas was complete and in order after a SIGKILL of `submit` and, in its second run, of the leader.
+Seven replicas on their own machines have not been measured.
 
 A replica spends 0.96 ms on verifying a reissue, 0.21 ms on decoding it, and 0.18 ms on verifying a revocation, on one thread. So the limit for this batch is about 15 s,
 which the single replica nearly reaches. The two Schnorr proofs are 0.8 ms of it, and batching them as for ballots is the next step.
