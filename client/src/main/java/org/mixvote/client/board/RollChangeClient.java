@@ -50,7 +50,7 @@ public final class RollChangeClient implements AutoCloseable {
     /** The receipt is verified. */
     record Logged(Receipt receipt) implements Result {}
 
-    /** At least f + 1 replicas, or all that the caller has named, gave this code. */
+    /** At least f + 1 replicas gave this code. */
     record Refused(RejectionCode code) implements Result {}
   }
 
@@ -67,9 +67,13 @@ public final class RollChangeClient implements AutoCloseable {
   /** A run fails once a pass over all replicas ends after {@code timeout}. */
   public RollChangeClient(Vertx vertx, Manifest manifest, List<URI> urls, Duration timeout) {
     this.verifier = new CheckpointVerifier(manifest.getLogIdentity());
+    this.requiredRefusalCount = manifest.getLogIdentity().getWeakQuorumSize();
+    if (urls.size() < requiredRefusalCount) {
+      throw new MalformedDataException(
+          "got %s replica URLs, expected at least %s: fewer replicas could report a false refusal"
+              .formatted(urls.size(), requiredRefusalCount));
+    }
     this.replicas = new ArrayList<>(HttpCopy.openUrls(vertx, urls));
-    this.requiredRefusalCount =
-        Math.min(manifest.getLogIdentity().getWeakQuorumSize(), replicas.size());
     this.timeout = timeout;
   }
 

@@ -67,6 +67,12 @@ class RollChangeClientTest {
         .hasMessageContaining("1 changes got no final answer");
   }
 
+  @Test
+  void oneReplicaCannotDecideARefusal() {
+    assertThatThrownBy(() -> submitEntry(VOTED))
+        .hasMessageContaining("got 1 replica URLs, expected at least 2");
+  }
+
   private Result submitEntry(RollChangeReply.Result... answers) throws IOException {
     List<URI> urls =
         IntStream.range(0, answers.length)
