@@ -143,6 +143,11 @@ public final class Board implements LogReader, AutoCloseable {
     return readLog(() -> log.readEntry(index));
   }
 
+  /** Returns the index of the tick that starts the block with the entry at {@code index}. */
+  public long findBlockStart(long index) {
+    return readLog(() -> log.findBlockStart(index));
+  }
+
   @Override
   public Hash readNode(int level, long index) {
     return readLog(() -> log.readNode(level, index));

@@ -32,7 +32,7 @@ public final class StoredLog implements NodeReader {
 
   private final LeafIndex leafIndex = new LeafIndex();
   private volatile boolean isIndexed;
-  private long blockCount;
+  private volatile long blockCount;
   private volatile long size;
 
   StoredLog(Database database) {
@@ -44,12 +44,7 @@ public final class StoredLog implements NodeReader {
                     database, StoreKey.ofNode(level, index), ByteReader::readHash));
     blockCount =
         StoredRecords.findRecord(database, StoreKey.BLOCK_COUNT, ByteReader::readUint64).orElse(0L);
-    size =
-        blockCount == 0
-            ? 0
-            : StoredRecords.readRecord(
-                    database, StoreKey.ofHeader(blockCount - 1), BlockHeader::decode)
-                .getEndIndex();
+    size = blockCount == 0 ? 0 : readHeader(blockCount - 1).getEndIndex();
     isIndexed = size == 0;
     pages = new PageCache(database);
     frontier =
@@ -66,6 +61,22 @@ public final class StoredLog implements NodeReader {
   /** Returns the entry at {@code index}, after checking it against its page's stored root. */
   public byte[] readEntry(long index) {
     return pages.readPageOf(Objects.checkIndex(index, size)).getEntry(index);
+  }
+
+  /** Returns the first index of the block that holds {@code index}, by a binary search. */
+  public long findBlockStart(long index) {
+    Objects.checkIndex(index, size);
+    long lowHeight = 0;
+    long highHeight = blockCount - 1;
+    while (lowHeight < highHeight) {
+      long middleHeight = (lowHeight + highHeight) / 2;
+      if (readHeader(middleHeight).getEndIndex() <= index) {
+        lowHeight = middleHeight + 1;
+      } else {
+        highHeight = middleHeight;
+      }
+    }
+    return readHeader(lowHeight).firstIndex();
   }
 
   @Override
@@ -105,11 +116,7 @@ public final class StoredLog implements NodeReader {
   }
 
   private CertifiedBlock readBlock(long height, boolean addsToIndex) {
-    BlockHeader header =
-        StoredRecords.readRecord(
-            database,
-            StoreKey.ofHeader(Objects.checkIndex(height, blockCount)),
-            BlockHeader::decode);
+    BlockHeader header = readHeader(Objects.checkIndex(height, blockCount));
     List<Entry> entries = readUncheckedEntries(header.firstIndex(), header.getEndIndex());
     if (addsToIndex) {
       leafIndex.addEntries(header.firstIndex(), entries);
@@ -122,15 +129,20 @@ public final class StoredLog implements NodeReader {
     }
   }
 
+  private BlockHeader readHeader(long height) {
+    return StoredRecords.readRecord(database, StoreKey.ofHeader(height), BlockHeader::decode);
+  }
+
   void appendBlock(CertifiedBlock decided) {
     long firstIndex = size;
+    long height = blockCount;
     database.writeBatch(
         batch -> {
           batch.accept(
               StoreKey.BLOCK_COUNT,
-              StoredRecords.encodeRecord(writer -> writer.writeUint64(blockCount + 1)));
+              StoredRecords.encodeRecord(writer -> writer.writeUint64(height + 1)));
           batch.accept(
-              StoreKey.ofHeader(blockCount),
+              StoreKey.ofHeader(height),
               StoredRecords.encodeRecord(BlockHeader.of(size, decided)::encode));
 
           for (Entry entry : decided.block().getEntries()) {
@@ -144,7 +156,7 @@ public final class StoredLog implements NodeReader {
             writeTailPage(batch);
           }
         });
-    blockCount++;
+    blockCount = height + 1;
     size = firstIndex + decided.block().getEntries().size();
     if (isIndexed) {
       leafIndex.addEntries(firstIndex, decided.block().getEntries());

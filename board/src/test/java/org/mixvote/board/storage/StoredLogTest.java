@@ -86,5 +86,12 @@ class StoredLogTest {
     List<Block> replayed = new ArrayList<>();
     log.readAllBlocks(decided -> replayed.add(decided.block()));
     assertThat(replayed).isEqualTo(blocks);
+    long firstIndex = 0;
+    for (Block block : blocks) {
+      for (int offset = 0; offset < block.getEntries().size(); offset++) {
+        assertThat(log.findBlockStart(firstIndex + offset)).isEqualTo(firstIndex);
+      }
+      firstIndex += block.getEntries().size();
+    }
   }
 }

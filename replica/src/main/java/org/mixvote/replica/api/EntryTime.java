@@ -8,19 +8,15 @@ import org.mixvote.transport.http.Response;
 
 /** The time of the block that holds a log entry. */
 record EntryTime(long timeMs) {
-  /** Reads at most one block, because each starts with a tick. */
+  /** Reads one entry, whatever the size of the block: anyone can make f + 1 replicas call this. */
   static EntryTime readTime(Board board, long logIndex) {
     long logSize = board.getLogSize();
     if (logIndex >= logSize) {
       throw new HttpStatusException(
           404, "not_found", "log index " + logIndex + " is beyond the log of size " + logSize);
     }
-    for (long index = logIndex; ; index--) {
-      byte[] entry = board.readEntry(index);
-      if (entry[0] == Tick.TYPE) {
-        return new EntryTime(Tick.fromEntry(entry).timeMillis());
-      }
-    }
+    byte[] tick = board.readEntry(board.findBlockStart(logIndex));
+    return new EntryTime(Tick.fromEntry(tick).timeMillis());
   }
 
   Response toResponse() {
