@@ -158,6 +158,21 @@ test("f + 1 replicas correct a device's clock once", async (context) => {
   assert.equal((await pollStatus()).condition, "unconfirmed");
 });
 
+for (const hasOldStatus of [false, true]) {
+  test(`f replicas cannot set the clock back through a replica with ${hasOldStatus ? "an old" : "no"} status`, async (context) => {
+    const { mock, pollStatus } = startWatcher(context);
+    const oldFiles = [0, 1].map((index) => mock.buildStatusFile(index));
+    const { status, signatures } = oldFiles[0]!;
+    context.mock.timers.tick(600_000);
+    mock.stage = "closed";
+    mock.alterStatusFile = (file, index) =>
+      index === 2
+        ? { ...file, status: hasOldStatus ? status : undefined, signatures }
+        : (oldFiles[index] ?? file);
+    assert.equal((await pollStatus("voter")).summary, "live mixing");
+  });
+}
+
 test("a watcher that starts during an outage asks one replica, and recovers", async (context) => {
   const { mock, pollStatus } = startWatcher(context);
   mock.stallTimeMs = 1000;

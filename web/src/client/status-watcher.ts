@@ -72,6 +72,10 @@ export class StatusWatcher {
     const reportsBySigner = new Map<number, Report>();
     const isConfirmed = (predicate: (report: Report) => boolean) =>
       [...reportsBySigner.values()].filter(predicate).length >= election.weakQuorumSize;
+    // Reports can be replayed, and a ready replica may itself lack a recent status.
+    const confirmsStatus = (report: Report) =>
+      isReady(report) &&
+      Number(report.claims.board_time_ms) - (this.status?.board_time_ms ?? 0) <= STALE_AGE_MS;
     const wasInterrupted = Date.now() - this.interruptionTimeMs < CONFIRMATION_LIFETIME_MS;
     let condition: StatusView["condition"] = "disconnected";
 
@@ -84,7 +88,7 @@ export class StatusWatcher {
         this.interruptionTimeMs = Date.now();
         return "interrupted";
       }
-      if (!this.status || !isConfirmed(isReady) || this.status.log_size <= this.liveLogSize)
+      if (!this.status || !isConfirmed(confirmsStatus) || this.status.log_size <= this.liveLogSize)
         return "unconfirmed";
       // An honest replica has a recent tick, so the device's clock is ahead.
       this.board.clockOffsetMs = this.status.board_time_ms - Date.now();
@@ -97,7 +101,7 @@ export class StatusWatcher {
         this.interruptionTimeMs = 0;
         this.liveLogSize = this.status!.log_size;
       }
-      return condition !== "unconfirmed" || isConfirmed(isReady);
+      return condition !== "unconfirmed" || isConfirmed(confirmsStatus);
     });
     return condition;
   }

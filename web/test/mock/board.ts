@@ -49,7 +49,11 @@ const OUTCOMES: Record<string, NonNullable<Status["result"]>["outcome"] | undefi
 export const CANCELLATION_REASON = "Order 17 of the <b>High Court</b>";
 export const BALLOT_TIME_MS = Date.UTC(2020, 1, 9, 10, 11, 12);
 
-export type MockReport = ReportedClaims & { availability: string; log_size: number };
+export type MockReport = ReportedClaims & {
+  availability: string;
+  log_size: number;
+  board_time_ms: number;
+};
 export type StatusFile = ReturnType<MockBoard["buildStatusFile"]>;
 
 export class MockBoard {
@@ -328,6 +332,7 @@ export class MockBoard {
     return {
       availability: this.stallTimeMs === undefined ? "ready" : "no_recent_tick",
       log_size: this.entries.length,
+      board_time_ms: this.stallTimeMs ?? this.getTimeMs(),
       history: [],
       waiting: { nodes: [], since_time_ms: BALLOT_TIME_MS, next_step: "" },
       health: { nodes: [], margins: [] },

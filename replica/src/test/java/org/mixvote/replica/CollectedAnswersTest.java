@@ -189,6 +189,8 @@ class CollectedAnswersTest {
 
   private static void assertRefusesAlteredStatus(SignedStatus signed, LogIdentity identity) {
     assertThat(signed.verifyReport(identity).logSize()).isPositive();
+    assertThat(signed.verifyReport(identity).boardTimeMs())
+        .isGreaterThanOrEqualTo(signed.verifyStatus(identity).orElseThrow().boardTimeMs());
     String text = Objects.requireNonNull(signed.status());
     var first = Objects.requireNonNull(signed.signatures()).getFirst();
     for (SignedStatus altered :

@@ -13,6 +13,7 @@ import org.mixvote.client.status.ElectionStatus.Waiting;
 public record ReplicaReport(
     String availability,
     long logSize,
+    long boardTimeMs,
     List<TurnoutSample> history,
     Waiting waiting,
     Health health) {}

@@ -87,6 +87,7 @@ public final class StatusReporter {
     return new ReplicaReport(
         Availability.from(board).getCode(),
         snapshot.logSize(),
+        snapshot.clock().timeMs(),
         turnoutHistory.selectSamples(REPORT_INTERVAL_COUNT),
         describeWait(snapshot),
         new Health(
