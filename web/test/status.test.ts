@@ -145,6 +145,19 @@ test("a mirror that replays with a delay is never live", async (context) => {
     assert.equal((await pollStatus()).condition, "unconfirmed");
 });
 
+test("a mirror cannot attach an old report to a current status", async (context) => {
+  const { mock, pollStatus } = startWatcher(context, undefined, (): object => ({
+    ...mock.buildStatusFile(0),
+    report: oldFile.report,
+    report_signature: oldFile.report_signature,
+  }));
+  const oldFile: StatusFile = mock.buildStatusFile(0);
+  assert.ok((await pollStatus()).report);
+  context.mock.timers.tick(30_000);
+  const { summary, report } = await pollStatus();
+  assert.deepEqual([summary, report], ["live voting", undefined]);
+});
+
 test("f + 1 replicas correct a device's clock once", async (context) => {
   const { mock, pollStatus } = startWatcher(context);
   mock.getTimeMs = () => Date.now() - 600_000;

@@ -27,6 +27,11 @@ function isReady({ claims }: Report): boolean {
   return claims.availability === "ready";
 }
 
+/** Returns the board time of `report` minus that of `status`, or NaN if either is absent. */
+function computeLeadMs({ claims }: Report, status: Status | undefined): number {
+  return Number(claims.board_time_ms) - Number(status?.board_time_ms);
+}
+
 export class StatusWatcher {
   private status?: Status;
   private report?: Report;
@@ -74,8 +79,7 @@ export class StatusWatcher {
       [...reportsBySigner.values()].filter(predicate).length >= election.weakQuorumSize;
     // Reports can be replayed, and a ready replica may itself lack a recent status.
     const confirmsStatus = (report: Report) =>
-      isReady(report) &&
-      Number(report.claims.board_time_ms) - (this.status?.board_time_ms ?? 0) <= STALE_AGE_MS;
+      isReady(report) && computeLeadMs(report, this.status) <= STALE_AGE_MS;
     const wasInterrupted = Date.now() - this.interruptionTimeMs < CONFIRMATION_LIFETIME_MS;
     let condition: StatusView["condition"] = "disconnected";
 
@@ -128,7 +132,8 @@ export class StatusWatcher {
   private recordFile({ status, report }: SignedStatus): void {
     if (!status || status.log_size < (this.status?.log_size ?? 0)) return;
     this.status = status;
-    this.report = report;
+    // A mirror can combine a current status with any report that a replica has ever signed.
+    this.report = computeLeadMs(report, status) >= -STALE_AGE_MS ? report : undefined;
     // A signed tick cannot be in the future.
     this.board.clockOffsetMs += Math.max(0, status.board_time_ms - this.getTimeMs());
   }
