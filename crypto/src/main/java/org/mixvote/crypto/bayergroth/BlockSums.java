@@ -11,7 +11,6 @@ import org.mixvote.crypto.elgamal.Ciphertext;
 import org.mixvote.crypto.elgamal.ListHandle.Component;
 import org.mixvote.crypto.records.IndexRange;
 import org.mixvote.math.MultiScalarMultiplication;
-import org.mixvote.math.Parallelism;
 import org.mixvote.math.Point;
 import org.mixvote.math.ScalarArray;
 
@@ -62,10 +61,11 @@ final class BlockSums {
 
   /** Sums a segment of the input order, whose {@code components} must be re-encrypted. */
   void sumSegment(List<Component> components, IndexRange segment) {
-    int[][] offsetsByBlock = groupByBlock(segment);
+    // In sequence: a worker that took a whole block would be lost to the shuffle for too long.
     List<List<Point>> sums =
-        Parallelism.mapIndexes(
-            offsetsByBlock.length, block -> sumBlock(components, segment, offsetsByBlock[block]));
+        Arrays.stream(groupByBlock(segment))
+            .map(offsets -> sumBlock(components, segment, offsets))
+            .toList();
     for (Component component : components) {
       int index = components.indexOf(component);
       sumsByPart.put(

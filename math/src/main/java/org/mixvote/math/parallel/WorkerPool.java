@@ -26,6 +26,12 @@ public final class WorkerPool {
   /** Longer than most serial sections between the loops of one computation. */
   private static final long IDLE_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(20);
 
+  /**
+   * After a foreground task, a worker waits this long for another before it takes a background
+   * task. That may last far longer than the gap between two loops of one computation.
+   */
+  private static final long BACKGROUND_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(2);
+
   /** Bounds the pause before an idle task, in case another job waits for a lock that it holds. */
   private static final long MAXIMUM_PAUSE_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
 
@@ -200,13 +206,17 @@ public final class WorkerPool {
   }
 
   private static void runWorker(int workerIndex) {
+    long backgroundStartNanos = System.nanoTime();
     while (true) {
       // An idle worker holds no reference to a job, which would keep its arrays alive.
-      runTask(awaitJob(workerIndex));
+      if (runTask(awaitJob(workerIndex, backgroundStartNanos)) == Priority.FOREGROUND) {
+        backgroundStartNanos = System.nanoTime() + BACKGROUND_DELAY_NANOS;
+      }
     }
   }
 
-  private static void runTask(Job job) {
+  /** Returns the priority of {@code job}. */
+  private static Priority runTask(Job job) {
     Priority outerPriority = PRIORITY.get();
     boolean wasInTask = IS_IN_TASK.get();
     Job outerJob = CURRENT_JOB.get();
@@ -229,9 +239,10 @@ public final class WorkerPool {
         LOCK.unlock();
       }
     }
+    return job.getPriority();
   }
 
-  private static Job awaitJob(int workerIndex) {
+  private static Job awaitJob(int workerIndex, long backgroundStartNanos) {
     while (true) {
       LOCK.lock();
       try {
@@ -239,6 +250,9 @@ public final class WorkerPool {
         boolean isReserved = isBackgroundRestricted && workerIndex >= threadCount / 4;
         if (job == null || (isReserved && job.getPriority() != Priority.FOREGROUND)) {
           JOB_ADDED.awaitUninterruptibly();
+        } else if (job.getPriority() != Priority.FOREGROUND
+            && System.nanoTime() - backgroundStartNanos < 0) {
+          var _ = JOB_ADDED.awaitNanos(backgroundStartNanos - System.nanoTime());
         } else if (job.getPriority() != Priority.IDLE || isIdle()) {
           return job;
         } else {
