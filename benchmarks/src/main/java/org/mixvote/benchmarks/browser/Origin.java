@@ -1,6 +1,7 @@
 package org.mixvote.benchmarks.browser;
 
 import io.netty.channel.Channel;
+import io.netty.channel.ChannelException;
 import io.netty.channel.ChannelOption;
 import io.netty.channel.EventLoop;
 import io.netty.channel.socket.nio.NioSocketChannel;
@@ -51,7 +52,14 @@ final class Origin {
 
   private void startExchange(
       Exchange exchange, CompletableFuture<Exchange> result, boolean mayRepeat) {
-    Http2Client client = connection != null && connection.isUsable() ? connection : connect();
+    Http2Client client;
+    try {
+      client = connection != null && connection.isUsable() ? connection : connect();
+    } catch (ChannelException _) {
+      metrics.addCount("GENERATOR_OUT_OF_DESCRIPTORS");
+      result.completeExceptionally(new Exchange.Failure("no socket"));
+      return;
+    }
     connection = client;
     boolean isReused = client.establishment.isDone();
     var _ =
@@ -86,8 +94,8 @@ final class Origin {
 
   private Http2Client connect() {
     long startNanos = System.nanoTime();
-    metrics.addCount("connection");
     Channel channel = new NioSocketChannel();
+    metrics.addCount("connection");
     // A reset leaves no socket in TIME_WAIT, which would exhaust the ephemeral ports.
     channel.config().setOption(ChannelOption.SO_LINGER, 0);
     channel.config().setConnectTimeoutMillis(0);

@@ -1,10 +1,12 @@
 package org.mixvote.benchmarks.browser;
 
+import com.sun.management.OperatingSystemMXBean;
 import io.netty.channel.EventLoop;
 import io.netty.channel.EventLoopGroup;
 import io.netty.channel.MultiThreadIoEventLoopGroup;
 import io.netty.channel.nio.NioIoHandler;
 import java.io.IOException;
+import java.lang.management.ManagementFactory;
 import java.net.InetSocketAddress;
 import java.net.URI;
 import java.nio.file.Files;
@@ -71,6 +73,9 @@ final class PhaseCommand implements Callable<Integer> {
 
   @Option(names = "--think-time", description = "Seconds before the sign-in, the cast and a check.")
   private double thinkSeconds = 13;
+
+  @Option(names = "--think-spread", description = "Up to this many more seconds, at random.")
+  private double thinkSpreadSeconds;
 
   @Option(names = "--page-host", description = "A host of the page; default: every replica.")
   private List<URI> pageHosts = List.of();
@@ -186,7 +191,7 @@ final class PhaseCommand implements Callable<Integer> {
   private void runArrivals(EventLoopGroup loops, Metrics metrics, Browser.Servers servers)
       throws InterruptedException {
     CountDownLatch activeVisits = new CountDownLatch(arrivals.size());
-    Duration thinkTime = Duration.ofMillis((long) (thinkSeconds * 1000));
+
     for (Arrival arrival : arrivals) {
       long dueNanos = startNanos + arrival.offsetNanos();
       while (dueNanos - System.nanoTime() > 0) {
@@ -201,7 +206,9 @@ final class PhaseCommand implements Callable<Integer> {
                     Browser browser = new Browser(loop, metrics, servers);
                     Page page =
                         usesOldPage ? new HedgingPage(browser) : new CollectingPage(browser);
-                    return arrival.behavior().apply(new Visit(page, dueNanos, thinkTime));
+                    return arrival
+                        .behavior()
+                        .apply(new Visit(page, dueNanos, this::chooseThinkTime));
                   },
                   loop)
               .whenComplete(
@@ -213,6 +220,11 @@ final class PhaseCommand implements Callable<Integer> {
                   });
     }
     activeVisits.await();
+  }
+
+  private Duration chooseThinkTime() {
+    double seconds = thinkSeconds + thinkSpreadSeconds * ThreadLocalRandom.current().nextDouble();
+    return Duration.ofMillis((long) (seconds * 1000));
   }
 
   private static void sampleCpuTime(EventLoop loop, Metrics metrics) {
@@ -229,6 +241,7 @@ final class PhaseCommand implements Callable<Integer> {
   }
 
   private static long readCpuMicros() {
-    return ProcessHandle.current().info().totalCpuDuration().orElseThrow().toNanos() / 1000;
+    return ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class).getProcessCpuTime()
+        / 1000;
   }
 }

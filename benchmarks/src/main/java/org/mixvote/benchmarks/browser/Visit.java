@@ -13,14 +13,14 @@ final class Visit {
   private final Browser browser;
   private final Metrics metrics;
   private final long arrivalNanos;
-  private final Duration thinkTime;
+  private final Supplier<Duration> thinkTimes;
 
-  Visit(Page page, long arrivalNanos, Duration thinkTime) {
+  Visit(Page page, long arrivalNanos, Supplier<Duration> thinkTimes) {
     this.page = page;
     this.browser = page.browser;
     this.metrics = browser.metrics;
     this.arrivalNanos = arrivalNanos;
-    this.thinkTime = thinkTime;
+    this.thinkTimes = thinkTimes;
   }
 
   CompletableFuture<?> castVote(BallotStore ballots, int ballotIndex) {
@@ -73,14 +73,23 @@ final class Visit {
                     end.complete(null);
                   } else {
                     var _ =
-                        browser.sleepFor(delay).thenAccept(due -> pollUntil(due, endNanos, end));
+                        browser
+                            .sleepFor(delay)
+                            .thenAccept(due -> pollUntil(due, endNanos, end))
+                            .exceptionally(
+                                error -> {
+                                  end.completeExceptionally(error);
+                                  return null;
+                                });
                   }
                 });
   }
 
   private <T> CompletableFuture<T> runLaterStep(
       String name, Supplier<CompletableFuture<? extends T>> step) {
-    return browser.sleepFor(thinkTime).thenCompose(dueNanos -> runStep(name, dueNanos, step));
+    return browser
+        .sleepFor(thinkTimes.get())
+        .thenCompose(dueNanos -> runStep(name, dueNanos, step));
   }
 
   private <T> CompletableFuture<T> runStep(
