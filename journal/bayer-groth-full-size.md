@@ -62,3 +62,7 @@ Seconds until the median trustee had the blob. Each figure is one lease, after t
 
 **Wrong guess.** That one request at a time starves the link. No setting beat the committed one by more than its own spread, and larger windows made trustees skip
 more relays, so nothing changed. Untested: whether the tunnel's CPU time bounded these 4-core machines, and sending a proof during the next output.
+
+## Second run
+
+**Question.** Does the period fall to the relay's bound once the masks leave the chain and verification pauses for a mixer's own work? The same 48 machines.
