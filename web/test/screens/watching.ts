@@ -116,7 +116,8 @@ export function registerWatchingTests(testSite: SiteTest): void {
         },
       });
       await page.goto(WATCH_URL);
-      await inspectScreen(page, "watch-health", "As reported by one server, replica");
+      await inspectScreen(page, "watch-health", "This is a claim, not proof");
+      assert.match(await readScreen(page), /As reported by one server, replica/);
       for (const text of [
         "2 too few",
         "(log.fork). This is a claim",
@@ -170,6 +171,10 @@ export function registerWatchingTests(testSite: SiteTest): void {
       assert.match(
         await readScreen(page),
         /not working since \d+ Feb 2020.*Saved ballots are safe.*Waiting for .* since \d+ \w+ \d{4},/s,
+      );
+      assert.match(
+        (await page.locator("details", { hasText: "Technical detail" }).textContent())!,
+        /As reported by one server, \W?replica \d/,
       );
     },
   );

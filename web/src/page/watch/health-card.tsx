@@ -25,7 +25,7 @@ interface HealthProperties {
 
 type Margin = Claims["health"]["margins"][number];
 
-function getSourceName({ election, claims }: HealthProperties): string {
+export function getSourceName({ election, claims }: HealthProperties): string {
   return getTrusteeName(election, { role: "replica", index: claims.replicaIndex });
 }
 

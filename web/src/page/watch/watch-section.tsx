@@ -11,7 +11,7 @@ import { formatAge, formatDateTime, formatTime, getText, type MessageKey } from 
 import { AuditCard } from "./audit-card";
 import { ResultCard, TurnoutCard } from "./charts";
 import { type Claims, parseClaims } from "./claims";
-import { FailureNotices, HealthCard } from "./health-card";
+import { FailureNotices, getSourceName, HealthCard } from "./health-card";
 import { CascadeCard, formatNames, isSameTrustee, OperatorCard } from "./trustees";
 
 const STEP_NAMES: MessageKey[] = [
@@ -181,6 +181,9 @@ function NextStepCard({
       {names && claims && (
         <details>
           <summary>{getText("next.detail")}</summary>
+          <p class="hint">
+            {getText("health.source", { source: getSourceName({ election, claims }) })}
+          </p>
           <p lang="en">{claims.waiting.next_step}</p>
         </details>
       )}

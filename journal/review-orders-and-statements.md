@@ -1,0 +1,34 @@
+# Review of orders, roll changes and collected statements
+
+A model that did not write these changes read them against the design's rules. This is no independent audit.
+
+## Fixed
+
+| Defect | Fix | Test |
+| --- | --- | --- |
+| `change-roll submit` with fewer than f + 1 URLs believed their refusals. One replica could log a revocation and report `already_voted`, so that the voter got no ballot of either kind | It needs f + 1 URLs | `RollChangeClientTest`, failed before |
+| Replayed reports of f replicas, and one ready replica without a recent status, set the page's clock back. A status of any age, with its phase and closing time, was then live | A report has its board time, and confirms only a status at most 30 s older | `status.test.ts`, failed before |
+| A mirror could attach any old report of an honest replica to a current status | Such a report is ignored | `status.test.ts`, failed before |
+| A lookup with `with_time=true` read up to 8,192 entries at f + 1 or more replicas, and a peer's batch has 256 lookups in one task | A binary search of the block headers | `StoredLogTest` checks the search; no time was measured |
+| The public page showed one replica's free text as "Technical detail", without its source | It names the replica | `screens/watching.ts` |
+
+## Read, without a finding
+
+- Orders are refused from the phase `DECRYPTION` on, no later state returns to an earlier phase, and both share duties need that phase.
+- Prechecks, speculation and replay run the same `Fold`, and the caches hold only stateless results. So all know revocations and cancellations.
+- A revocation needs an index without a ballot, also within one block. Every order and roll change signs the election id, and is invalid a second time.
+- Versions 1 to 3 accept the same entries as before. The second verifier and the history checker have the same new rules.
+- Statements bind the election, signer, nonce and log size, and count once for each signer. One lookup costs each peer at most one signature.
+- Reports with names are owner-only. `export own-shuffle` uses fresh masks, and writes nothing unless the output is the logged one.
+
+## Open
+
+- **Replicas store only postponements during an outage.** If the embargo of a sealed election ends meanwhile, the first tick releases the shares before a signed
+  cancellation or extension can be logged. The officials' guide says so.
+- **Refusals in the outcomes file are unsigned.** A dishonest submitter can log a revocation and report `already_voted`. The voter's sign-in shows the truth.
+- **`init --from` trusts the web host for `addresses.json`,** because that file drops the operators' signatures. The host can misdirect a node or move its listeners,
+  but not impersonate a peer. Signed addresses name no election or date, so an outdated identity file still verifies.
+- **A mirror that repeats a valid stale file keeps its watchers from the result.** They see it marked as outdated, and never ask a replica.
+- A postponement also moves an embargo that a court has imposed for a fixed time, as documented.
+
+Not reviewed: the shuffle proof, leases, admission under overload, the participation list and the simulator. No fault was injected into real processes.
