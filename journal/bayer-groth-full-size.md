@@ -65,4 +65,5 @@ more relays, so nothing changed. Untested: whether the tunnel's CPU time bounded
 
 ## Second run
 
-**Question.** Does the period fall to the relay's bound once the masks leave the chain and verification pauses for a mixer's own work? The same 48 machines.
+**Question.** Does the period fall to the relay's bound once the masks leave the chain and verification pauses for a mixer's own work? The 48 machines turned
+out to have only AVX2, so they answer another open question instead: do trustees with the minimum machine's processor keep up with a full-size cascade?
