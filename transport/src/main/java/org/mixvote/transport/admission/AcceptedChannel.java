@@ -76,7 +76,7 @@ public final class AcceptedChannel extends NioSocketChannel implements Connectio
       idleStartNanos = System.nanoTime();
       boolean isWatcher =
           consecutivePollCount >= ClientHistory.WATCHER_POLL_COUNT
-              || (consecutivePollCount > 0 && getPriority() == Priority.WATCHER);
+              || (consecutivePollCount > 0 && table.getHistory().getPriority(client) == Priority.WATCHER);
       table.updateConnection(this, client, isWatcher ? State.WATCHING : State.IDLE);
     }
   }
@@ -143,9 +143,7 @@ public final class AcceptedChannel extends NioSocketChannel implements Connectio
     return table.identifyHandshake(client);
   }
 
-  Priority getPriority() {
-    return table.getHistory().getPriority(client);
-  }
+  Priority rankConnection() { return table.getHistory().rankConnection(client); }
 
   /** Returns false if the connection has been evicted. From here on, TLS has its own timeout. */
   boolean tryStartHandshake() {

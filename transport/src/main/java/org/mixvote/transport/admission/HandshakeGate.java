@@ -63,7 +63,7 @@ final class HandshakeGate extends SimpleChannelInboundHandler<ByteBuf> implement
           .addHandshake(
               this,
               channel.identifyHandshake(),
-              channel.getPriority(),
+              channel.rankConnection(),
               FirstRecord.offersResumption(pendingBytes));
     }
   }

@@ -1,0 +1,46 @@
+package org.mixvote.transport.http;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.mixvote.transport.http.TestListener.CONNECTION_COUNT;
+import static org.mixvote.transport.http.TestListener.requestHead;
+
+import io.vertx.core.http.HttpServerOptions;
+import java.net.Socket;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.condition.EnabledOnOs;
+import org.junit.jupiter.api.condition.OS;
+import org.mixvote.transport.admission.Activity;
+
+@EnabledOnOs(value = OS.LINUX, disabledReason = "other systems have one loopback address")
+@Timeout(120)
+class WatcherQuotaTest {
+  @AutoClose private final TestListener server = new TestListener();
+
+  @Test
+  void watchersDoNotDisplaceTheIdleConnectionOfAVoter() throws Exception {
+    server
+        .router
+        .classifyRequests("/status", Activity.WATCHING)
+        .addGet(
+            "/status",
+            new RequestLimit("status", 100),
+            _ -> CompletableFuture.completedFuture(Response.ofNoContent()));
+    server.startListener(new HttpServerOptions());
+    Socket voter = server.connectSocket("127.0.1.1");
+    requestHead(voter, "GET /status");
+
+    for (int index = 0; index < 4 * CONNECTION_COUNT; index++) {
+      Socket watcher = server.connectSocket("127.1." + index + ".1");
+      for (int pollCount = 0; pollCount < 3; pollCount++) {
+        requestHead(watcher, "GET /status");
+      }
+    }
+
+    assertThat(requestHead(voter, "GET /")).startsWith("HTTP/1.1 204");
+    assertThat(server.listener.getRefusalCounts()).containsEntry("idle_eviction", 0L);
+    assertThat(server.listener.getRefusalCounts().get("watcher_quota")).isPositive();
+  }
+}
