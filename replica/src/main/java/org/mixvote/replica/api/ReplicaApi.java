@@ -38,6 +38,8 @@ public final class ReplicaApi implements AutoCloseable {
           .classifyRequests("/v1/credentials/", Activity.VOTING)
           .classifyRequests("/v1/ballots", Activity.VOTING)
           .classifyRequests("/v1/status", Activity.WATCHING)
+          // A mirror stands for many watchers. Any other request would earn a client the same rank.
+          .classifyRequests("/v1/signed-status?mirror", Activity.OTHER)
           .classifyRequests("/v1/signed-status", Activity.WATCHING);
   private final Router nodeRouter = new Router();
   private final Map<String, LongSupplier> additionalCounters = new ConcurrentHashMap<>();

@@ -76,7 +76,8 @@ public final class AcceptedChannel extends NioSocketChannel implements Connectio
       idleStartNanos = System.nanoTime();
       boolean isWatcher =
           consecutivePollCount >= ClientHistory.WATCHER_POLL_COUNT
-              || (consecutivePollCount > 0 && table.getHistory().getPriority(client) == Priority.WATCHER);
+              || (consecutivePollCount > 0
+                  && table.getHistory().getPriority(client) == Priority.WATCHER);
       table.updateConnection(this, client, isWatcher ? State.WATCHING : State.IDLE);
     }
   }
@@ -143,7 +144,9 @@ public final class AcceptedChannel extends NioSocketChannel implements Connectio
     return table.identifyHandshake(client);
   }
 
-  Priority rankConnection() { return table.getHistory().rankConnection(client); }
+  Priority rankConnection() {
+    return table.getHistory().rankConnection(client);
+  }
 
   /** Returns false if the connection has been evicted. From here on, TLS has its own timeout. */
   boolean tryStartHandshake() {

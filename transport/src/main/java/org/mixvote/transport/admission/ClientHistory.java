@@ -62,13 +62,15 @@ final class ClientHistory {
   }
 
   /** A watcher that is never admitted must not become a newcomer while it keeps connecting. */
-Priority rankConnection(ClientId client) {
- Priority priority = getPriority(client);
- if (priority == Priority.WATCHER) { recordActivity(client, Activity.WATCHING); }
- return priority;
-}
+  Priority rankConnection(ClientId client) {
+    Priority priority = getPriority(client);
+    if (priority == Priority.WATCHER) {
+      recordActivity(client, Activity.WATCHING);
+    }
+    return priority;
+  }
 
-Priority getPriority(ClientId client) {
+  Priority getPriority(ClientId client) {
     long hash = hashClient(client);
     int tick = getTick();
     return switch (readState(slots[findSlotIndex(hash, tick)], hash, tick)) {

@@ -3,7 +3,7 @@ package org.mixvote.transport.http;
 import io.vertx.core.http.HttpMethod;
 import io.vertx.core.http.HttpServerRequest;
 import java.util.ArrayList;
-import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -21,7 +21,7 @@ import org.mixvote.transport.admission.Activity;
  */
 public final class Router {
   private final List<Route> routes = new ArrayList<>();
-  private final Map<String, Activity> activitiesByPathPrefix = new HashMap<>();
+  private final Map<String, Activity> activitiesByTargetPrefix = new LinkedHashMap<>();
   private boolean allowsCrossOriginRequests;
   private volatile boolean isStopping;
 
@@ -67,9 +67,12 @@ public final class Router {
     return this;
   }
 
-  /** Makes the requests whose path starts with {@code pathPrefix} count as {@code activity}. */
-  public Router classifyRequests(String pathPrefix, Activity activity) {
-    activitiesByPathPrefix.put(pathPrefix, activity);
+  /**
+   * Makes the requests whose path and query start with {@code prefix} count as {@code activity}.
+   * The first matching rule wins.
+   */
+  public Router classifyRequests(String prefix, Activity activity) {
+    activitiesByTargetPrefix.put(prefix, activity);
     return this;
   }
 
@@ -91,7 +94,7 @@ public final class Router {
 
   void dispatchRequest(HttpServerRequest request, TransferMonitor transferMonitor) {
     String path = Objects.requireNonNullElse(request.path(), "");
-    ServerExchange exchange = new ServerExchange(request, findActivity(path), transferMonitor);
+    ServerExchange exchange = new ServerExchange(request, findActivity(request), transferMonitor);
     if (allowsCrossOriginRequests) {
       request
           .response()
@@ -143,9 +146,10 @@ public final class Router {
                 .withHeader("allow", String.join(", ", allowedMethods)));
   }
 
-  private Activity findActivity(String path) {
-    for (Map.Entry<String, Activity> rule : activitiesByPathPrefix.entrySet()) {
-      if (path.startsWith(rule.getKey())) {
+  private Activity findActivity(HttpServerRequest request) {
+    String target = Objects.requireNonNullElse(request.uri(), "");
+    for (Map.Entry<String, Activity> rule : activitiesByTargetPrefix.entrySet()) {
+      if (target.startsWith(rule.getKey())) {
         return rule.getValue();
       }
     }

@@ -63,18 +63,19 @@ class ClientHistoryTest {
   }
 
   @Test
-void watcherThatKeepsConnectingStaysOne() {
-for (int count = 0; count < ClientHistory.WATCHER_POLL_COUNT; count++) {
-history.recordActivity(CLIENT, Activity.WATCHING);
-}
+  void watcherThatKeepsConnectingStaysOne() {
+    for (int count = 0; count < ClientHistory.WATCHER_POLL_COUNT; count++) {
+      history.recordActivity(CLIENT, Activity.WATCHING);
+    }
 
-for (int count = 0; count < 5; count++) {
-nowNanos += Duration.ofMinutes(5).toNanos();
-assertThat(history.rankConnection(CLIENT)).isEqualTo(Priority.WATCHER);
-}
-}
+    for (int count = 0; count < 5; count++) {
+      nowNanos += Duration.ofMinutes(5).toNanos();
+      assertThat(history.rankConnection(CLIENT)).isEqualTo(Priority.WATCHER);
+    }
+  }
 
-@Test void pollsDoNotProlongAVotersPriority() {
+  @Test
+  void pollsDoNotProlongAVotersPriority() {
     history.recordActivity(CLIENT, Activity.VOTING);
     nowNanos += ClientHistory.RETENTION.toNanos();
     history.recordActivity(CLIENT, Activity.WATCHING);

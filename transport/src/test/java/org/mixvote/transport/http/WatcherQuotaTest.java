@@ -20,9 +20,10 @@ class WatcherQuotaTest {
   @AutoClose private final TestListener server = new TestListener();
 
   @Test
-  void watchersDoNotDisplaceTheIdleConnectionOfAVoter() throws Exception {
+  void watchersDoNotDisplaceAVoterOrAMirror() throws Exception {
     server
         .router
+        .classifyRequests("/status?mirror", Activity.OTHER)
         .classifyRequests("/status", Activity.WATCHING)
         .addGet(
             "/status",
@@ -31,8 +32,10 @@ class WatcherQuotaTest {
     server.startListener(new HttpServerOptions());
     Socket voter = server.connectSocket("127.0.1.1");
     requestHead(voter, "GET /status");
+    Socket mirror = server.connectSocket("127.0.2.1");
 
     for (int index = 0; index < 4 * CONNECTION_COUNT; index++) {
+      requestHead(mirror, "GET /status?mirror");
       Socket watcher = server.connectSocket("127.1." + index + ".1");
       for (int pollCount = 0; pollCount < 3; pollCount++) {
         requestHead(watcher, "GET /status");
