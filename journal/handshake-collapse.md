@@ -24,3 +24,5 @@ In all three, pages loaded at about the offered rate or above from 20 s on. The 
 From one address, 271 and 50 handshakes of 4 s failed for 3,000 voters, and nobody gave up. By reading, that address's handshakes in the older half can no longer be evicted.
 The fix stays, because the collapse needed no attacker.
 `HandshakeLimitTest#stalledHandshakesAreEvictedBeforeThoseOfVoters` and `#slowHandshakeSurvivesAFloodFromManyNetworks` show both cases, and are expected to fail.
+
+**Since then,** [admission](voter-overload.md) tells silent connections from started handshakes, and both tests pass. The run with a pause was not repeated.
