@@ -66,3 +66,7 @@ A first proof of 2,000 ballots took 1.5 s of CPU time in a cold JVM, and each tr
 
 Commitments used to warm the kernels up. Compiling them all at once showed an older fault: without C1's call counts, which a short rehearsal
 switched off, C2 left some kernel boxing in 7 of 8 processes. With the counts it did so in none of 16.
+
+**Still slower.** With everything above, single demos on 4 vCPUs closed in 16.8 and 17.6 s against the release's 10.8 at 10,000 voters, and in 77 s
+against 54 at 100,000. There the cascades were equal (28 and 30 s) and decryption took 13 against 10 s. The remaining 36 against 14 s lie before
+the first shuffle or after the last tally step, and were not profiled.
