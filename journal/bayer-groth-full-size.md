@@ -63,7 +63,40 @@ Seconds until the median trustee had the blob. Each figure is one lease, after t
 **Wrong guess.** That one request at a time starves the link. No setting beat the committed one by more than its own spread, and larger windows made trustees skip
 more relays, so nothing changed. Untested: whether the tunnel's CPU time bounded these 4-core machines, and sending a proof during the next output.
 
-## Second run
+## Second run: `298ebc85`, on AVX2
 
 **Question.** Does the period fall to the relay's bound once the masks leave the chain and verification pauses for a mixer's own work? The 48 machines turned
 out to have only AVX2, so they answer another open question instead: do trustees with the minimum machine's processor keep up with a full-size cascade?
+
+The processors were AMD EPYC of family 25, and everything else was as in the first run. The tally was exact, all 40 shuffles were accepted, no receipt was missing, and a
+cold audit verified the 15.03 GB in 289 s, with 2,030 CPU seconds and 4.2 GiB resident. **Close-to-tally was 467 s, against a limit of 291 s of CPU time.**
+What the changes since the first run gain on AVX-512 is therefore **not measured**.
+
+| Phase, in seconds from the close | Half | 90% | Last |
+| --- | --- | --- | --- |
+| Input decoded | 5.2 | 6.1 | 14.8 |
+| All 40 shuffles verified | 402 | 406 | 451 |
+| Decryption share sent, 46 trustees | 425 | 430 | 463 |
+| Shard combined | 444 | 465 | 465 |
+
+| Duration in seconds | Half | 90% | Last |
+| --- | --- | --- | --- |
+| From one shuffle to the next | 9.4 | 13.2 | 22.0 |
+| Computing an output: factors 2.7, re-encryption 5.5, encoding 0.3 | 8.7 | 12.2 | 20.1 |
+| Proving | 9.7 | 11.0 | 12.7 |
+| Verifying | 4.2 | 8.1 | 45.1 |
+| A decryption share | 23.1 | 28.4 | 61.2 |
+| Combining | 18.3 | 38.9 | 38.9 |
+
+| Median share of the cores | Computing | Kernel and tunnel | Disk wait | Stolen | Idle | Mbit/s in; out |
+| --- | --- | --- | --- | --- | --- | --- |
+| Cascade, 402 s: mixers | 63% | 7% | 0.1% | 2% | 27% | 268; 279 |
+| Replicas | 73% | 8% | 0.1% | 3% | 12% | 270; 324 |
+| Decryption, 65 s: mixers | 36% | 1% | 0% | 0% | 63% | 10; 25 |
+| Replicas | 79% | 6% | 0.1% | 1% | 13% | 146; 104 |
+
+1. **The same work took 2.5 times the CPU time.** Two mixers share an output and a proof, 18.4 s, and that set the period. The relay took what it took before.
+2. Two trustees were more than two steps behind at the seal: mixer 17 by eight, with 25% of its cores stolen, and replica 6 by three, with 11%. Neither fell off the relay.
+3. **The slowest replica ended the count.** Replica 6 sent its share 61 s after the seal and combined its shard last, 20 s after the median one.
+4. The longest lease, mixer 17's, took 22 s of its allowance of 90 s. That does not yet measure the minimum machine, whose link is four times slower.
+5. The cast p99, over the whole run with 18,000 ballots a second, was 1,064 ms, after 465 ms in the first run.
