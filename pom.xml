@@ -4,7 +4,7 @@
   <modelVersion>4.0.0</modelVersion>
   <groupId>org.mixvote</groupId>
   <artifactId>mixvote</artifactId>
-  <version>0.2.0</version>
+  <version>0.3.0</version>
   <packaging>pom</packaging>
   <description>Remote voting for a binding referendum on a verifiable mix cascade</description>
   <licenses>

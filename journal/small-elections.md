@@ -17,3 +17,5 @@ alternately, three times each. Every audit passed. Figures are medians and range
 
 **Worse.** 10,000 ballots close 0.9 s later, and the cast p99 of 100,000 rose by 0.2 s. Neither was profiled. The p99 falls in the first seconds of casting (guessed),
 which now follow a shorter warm-up of the JVMs.
+
+On 4 cores, the default demo's 17 s were 10.7 s from the first decoded input to the last tally step. The rest probably belongs to the casts, which were 4 s late at the median.

@@ -5,7 +5,7 @@
   <parent>
     <groupId>org.mixvote</groupId>
     <artifactId>mixvote</artifactId>
-    <version>0.2.0</version>
+    <version>0.3.0</version>
   </parent>
   <artifactId>mixvote-math</artifactId>
   <description>P-256 on packed arrays</description>

@@ -5,7 +5,7 @@
   <parent>
     <groupId>org.mixvote</groupId>
     <artifactId>mixvote</artifactId>
-    <version>0.2.0</version>
+    <version>0.3.0</version>
   </parent>
   <artifactId>mixvote-trustee</artifactId>
   <description>Key ceremony, precomputation, shuffling, decryption and the mixer process</description>

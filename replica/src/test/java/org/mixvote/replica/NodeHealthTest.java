@@ -59,7 +59,7 @@ class NodeHealthTest {
                   status.phase().equals("voting") && Readiness.listProblems(status).isEmpty());
       assertThat(getNode(healthy, MIXER).release())
           .isEqualTo(Release.VERSION)
-          .isNotIn("0.1.0", "0.2.0");
+          .isNotIn("0.1.0", "0.2.0", "0.2.0+3", "unpackaged+3");
       assertThat(getNode(healthy, MIXER).missedCeremony()).isFalse();
 
       mixer.close();
