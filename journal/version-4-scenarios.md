@@ -13,4 +13,4 @@ Both failures have [the known symptom](starved-scenarios.md), and nothing hung. 
 **Wrong guess.** That a scenario which still passes still tests something. With the faster proof, the mixer of `mixer-needs-longer-than-both-turns` shuffled in spite of its full disk,
 and two other scenarios no longer reached the binding of generations. A reviewer (model) found that. These three now use version 3, and have copies for version 4.
 
-Not run: `forty-mixers-faulty-relays`, which uses version 3.
+Two scenarios of version 3 have no verdict: `stalling-mixer-sends-heartbeats` was not run, and `forty-mixers-faulty-relays` was stopped after 7 minutes, during its history check.
