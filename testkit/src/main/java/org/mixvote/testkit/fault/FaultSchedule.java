@@ -21,13 +21,19 @@ import org.mixvote.election.participant.Role;
  *
  * @param requiresVersion3 whether the schedule asks for that manifest version, or has a fault that
  *     exists only under its shuffle proof
+ * @param hasDefaultTimeouts whether the manifest keeps its default times, however few cores the
+ *     nodes share
  */
 public record FaultSchedule(
-    int replicaCount, int mixerCount, List<Fault> faults, boolean requiresVersion3) {
+    int replicaCount,
+    int mixerCount,
+    List<Fault> faults,
+    boolean requiresVersion3,
+    boolean hasDefaultTimeouts) {
   public static final String FILE_NAME = "faults.json";
 
   private static final int MAXIMUM_FAULT_COUNT = 10_000;
-  private static final FaultSchedule DEFAULT = new FaultSchedule(7, 5, List.of(), false);
+  private static final FaultSchedule DEFAULT = new FaultSchedule(7, 5, List.of(), false, false);
 
   /** Reads a workload's schedule. Without the file it has the default cluster and no fault. */
   public static FaultSchedule readSchedule(Path workloadDirectory) throws IOException {
@@ -78,7 +84,12 @@ public record FaultSchedule(
     boolean requiresVersion3 =
         root.findField("manifest_version").filter(value -> value.toInteger(3, 4) == 3).isPresent()
             || faults.stream().anyMatch(fault -> fault.mode() == FaultMode.FALSE_SEED);
-    return new FaultSchedule(replicaCount, mixerCount, List.copyOf(faults), requiresVersion3);
+    return new FaultSchedule(
+        replicaCount,
+        mixerCount,
+        List.copyOf(faults),
+        requiresVersion3,
+        root.findField("default_timeouts").filter(Document::toBoolean).isPresent());
   }
 
   private static Fault parseFault(Document fault, int faultIndex, Role role, int nodeCount) {

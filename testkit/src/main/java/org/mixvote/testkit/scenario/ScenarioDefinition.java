@@ -55,6 +55,7 @@ record ScenarioDefinition(Path file, Load load, Expectations expectations) {
                   "description",
                   "load",
                   "manifest_version",
+                  "default_timeouts",
                   "replica_count",
                   "mixer_count",
                   "faults",

@@ -21,8 +21,10 @@ import org.mixvote.client.status.ElectionStatus;
 import org.mixvote.common.MalformedDataException;
 import org.mixvote.common.VerificationException;
 import org.mixvote.crypto.ballot.Ballot;
+import org.mixvote.election.manifest.CascadeSettings;
 import org.mixvote.election.manifest.Manifest;
 import org.mixvote.election.manifest.ShuffleSettings;
+import org.mixvote.election.manifest.Timeouts;
 import org.mixvote.election.participant.AddressBook;
 import org.mixvote.election.participant.Role;
 import org.mixvote.election.participant.TrusteeId;
@@ -115,8 +117,8 @@ final class ScenarioRun {
             workload.getElection(),
             schedule.replicaCount(),
             schedule.mixerCount(),
-            sizing.computeTimeouts(),
-            sizing.computeCascadeSettings(),
+            schedule.hasDefaultTimeouts() ? Timeouts.DEFAULT : sizing.computeTimeouts(),
+            schedule.hasDefaultTimeouts() ? CascadeSettings.BASE : sizing.computeCascadeSettings(),
             schedule.requiresVersion3() ? null : ShuffleSettings.BAYER_GROTH);
     ScenarioRun run;
     try (LoopbackServer control = new LoopbackServer();
