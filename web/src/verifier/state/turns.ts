@@ -27,7 +27,7 @@ export class Turns {
 
   recordFirstReady(trustee: Trustee, hasWaiver: boolean): void {
     this.waivers.set(trustee, hasWaiver || this.isLate(trustee));
-    if (this.waivers.get(trustee)) this.moveToBack(trustee);
+    if (this.waivers.get(trustee) || this.isPastQueueWindow(trustee)) this.moveToBack(trustee);
   }
 
   recordExpiry(holder: Trustee): void {
@@ -72,6 +72,15 @@ export class Turns {
       this.election.weakQuorumSize * timeouts.censorship_timeout_ms +
       timeouts.clock_skew_ms;
     return baseMs * 2 ** Math.min(this.getAttempt(holder) - 1, MAXIMUM_LEASE_DOUBLING_COUNT);
+  }
+
+  private isPastQueueWindow(trustee: Trustee): boolean {
+    const { format_version, timeouts } = this.election.manifest;
+    return (
+      format_version >= 4 &&
+      trustee.committee.role === "mixer" &&
+      this.uptimeSinceCloseMs > timeouts.censorship_timeout_ms
+    );
   }
 
   private isLate(trustee: Trustee): boolean {

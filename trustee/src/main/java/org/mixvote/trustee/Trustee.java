@@ -217,7 +217,8 @@ public final class Trustee implements AutoCloseable {
             precomputation,
             shuffleCache,
             options.mayPostReady(),
-            options.isLeaseSuspended()));
+            options.isLeaseSuspended(),
+            options.hasSlowLink()));
     runner.startPermanentDuty(
         "blob-recovery", new BlobRecoveryDuty(context, precomputation, board));
     runner.startDuty("decryption", new DecryptionDuty(context, board));

@@ -2,6 +2,7 @@ package org.mixvote.trustee;
 
 import java.nio.file.Path;
 import java.util.Map;
+import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 import java.util.function.Predicate;
 import org.mixvote.election.manifest.Manifest;
@@ -19,6 +20,7 @@ import org.mixvote.trustee.duty.DutyContext;
  * @param mayPostReady tells whether the trustee requests a lease in a state that admits its request
  * @param isLeaseSuspended tells whether the trustee withholds its shuffle although it holds the
  *     lease
+ * @param hasSlowLink tells whether a mixer waives its first turn; constant from the close on
  */
 public record TrusteeOptions(
     Manifest manifest,
@@ -27,4 +29,5 @@ public record TrusteeOptions(
     TrusteeDecorator decorator,
     Function<DutyContext, Map<String, Duty>> additionalDuties,
     Predicate<ElectionSnapshot> mayPostReady,
-    Predicate<ElectionSnapshot> isLeaseSuspended) {}
+    Predicate<ElectionSnapshot> isLeaseSuspended,
+    BooleanSupplier hasSlowLink) {}

@@ -1,10 +1,13 @@
 package org.mixvote.cli.node;
 
 import java.io.IOException;
+import java.util.OptionalInt;
 import java.util.concurrent.Callable;
+import org.jspecify.annotations.Nullable;
 import org.mixvote.cli.CommandClock;
 import org.mixvote.cli.ExitStatus;
 import org.mixvote.cli.OutputOptions;
+import org.mixvote.cli.UsageException;
 import org.mixvote.cli.key.SecretInput;
 import org.mixvote.election.manifest.Manifest;
 import org.mixvote.election.participant.KeyFile;
@@ -15,11 +18,13 @@ import org.mixvote.node.directory.NodeInitializer;
 import org.mixvote.node.directory.NodeSettings;
 import org.mixvote.node.directory.PublishedFiles;
 import org.mixvote.trustee.TrusteeDecorator;
+import org.mixvote.trustee.mixer.LinkProbe;
 import org.mixvote.trustee.mixer.Mixer;
 import org.mixvote.trustee.mixer.MixerConfiguration;
 import org.mixvote.trustee.node.AddressesFile;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
 import picocli.CommandLine.ParentCommand;
 
 /** The commands of a mixer's operator. */
@@ -71,13 +76,27 @@ public final class MixerCommand {
         "After 'mixer init', only --data-directory is needed."
       })
   static final class Run implements Callable<Integer> {
+    private static final int MAXIMUM_LINK_RATE_MBPS = 1_000_000;
+
     @ParentCommand MixerCommand parent;
     @Mixin NodeOptions node;
     @Mixin ServerOptions server;
     @Mixin CommandClock time;
 
+    @Option(
+        names = "--link-mbps",
+        paramLabel = "RATE",
+        description =
+            "The link's rate in Mbit/s, instead of measuring it. A mixer below "
+                + LinkProbe.SLOW_RATE_MBPS
+                + " shuffles last and relays nothing.")
+    @Nullable Integer linkRateMbps;
+
     @Override
     public Integer call() throws IOException {
+      if (linkRateMbps != null) {
+        UsageException.requireRange("--link-mbps", linkRateMbps, 1, MAXIMUM_LINK_RATE_MBPS);
+      }
       server.configureProcess();
       NodeSettings settings = node.resolveSettings(node.collectFiles());
       Manifest manifest = settings.readManifest();
@@ -87,7 +106,12 @@ public final class MixerCommand {
       try (AddressesFile addresses = settings.watchAddresses(manifest, key);
           Mixer mixer =
               Mixer.start(
-                  new MixerConfiguration(manifest, addresses, key, settings.dataDirectory()),
+                  new MixerConfiguration(
+                      manifest,
+                      addresses,
+                      key,
+                      settings.dataDirectory(),
+                      linkRateMbps == null ? OptionalInt.empty() : OptionalInt.of(linkRateMbps)),
                   parent.decorator)) {
         signals.awaitSignal(mixer.getTermination());
       }

@@ -9,6 +9,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.UnaryOperator;
 import org.mixvote.election.entry.ShuffleMessage;
+import org.mixvote.election.manifest.Timeouts;
 import org.mixvote.election.testing.TestElection;
 import org.mixvote.election.verification.BlobRecords;
 import org.mixvote.election.verification.ProvingTrustees;
@@ -43,6 +44,12 @@ final class BayerGrothSamples {
         List.of(
             Sample.ofStart("honest", _ -> {}),
             Sample.ofStart(
+                "queue-order",
+                run -> {
+                  startLateQueue(run);
+                  finishLateQueue(run);
+                }),
+            Sample.ofStart(
                 "rejected-shuffle",
                 run -> decideShuffle(run, 1, alterProof(run, 1794), false),
                 "mixer 1: list.sum"),
@@ -75,6 +82,16 @@ final class BayerGrothSamples {
             },
             ACCEPTED + " of mixer 3",
             "list.sum"));
+    samples.add(
+        Sample.ofStart(
+            "late-mixer-shuffles-in-manifest-order",
+            run -> {
+              startLateQueue(run);
+              run.insertMessage(ofMixer(0), createShuffle(run));
+              finishLateQueue(run);
+            },
+            "entry.premature",
+            "mixer 0 holds no lease"));
     return selectBayerGroth(samples);
   }
 
@@ -91,6 +108,29 @@ final class BayerGrothSamples {
                     sample.script(),
                     sample.expectedFindings()))
         .toList();
+  }
+
+  /**
+   * Mixer 1's Ready is the last within the queue window, so it precedes mixer 3's earlier one.
+   * Mixer 0's is 1 ms later, and joins the back. Mixer 3 then holds the lease.
+   */
+  private static void startLateQueue(SampleElection run) {
+    run.finishCasting();
+    List.of(2, 3).forEach(index -> run.trustees.acquireLease(ofMixer(index)));
+    run.driver.advanceUptime(Timeouts.DEFAULT.censorshipTimeoutMs());
+    run.trustees.acquireLease(ofMixer(1));
+    run.driver.advanceUptime(1);
+    run.trustees.acquireLease(ofMixer(0));
+    List.of(2, 1).forEach(index -> postValidShuffle(run, index));
+  }
+
+  private static void finishLateQueue(SampleElection run) {
+    List.of(3, 0).forEach(index -> postValidShuffle(run, index));
+  }
+
+  private static void postValidShuffle(SampleElection run, int mixerIndex) {
+    run.driver.postMessage(ofMixer(mixerIndex), createShuffle(run));
+    run.driver.decideReview(run.driver.getCascade().getPendingShuffle().orElseThrow(), true);
   }
 
   private static void startStep(SampleElection run, int mixerIndex) {

@@ -10,6 +10,8 @@ import java.util.OptionalLong;
  * @param maximumUndecidedCount the number of undecided shuffles at which no lease is granted
  * @param expiresByTick whether a tick ends a lease, instead of a quorum's {@code Overdue} entries
  * @param isGraceShared whether absent mixers share one grace, which runs only between steps
+ * @param queueWindowMs the uptime since the close after which a mixer's first {@code Ready} joins
+ *     the back of the queue
  * @param allowanceMs how long a running mixer may hold its first two turns together; if absent, it
  *     has the extension budget of earlier versions instead
  */
@@ -25,6 +27,7 @@ public record CascadeRules(
     boolean expiresByTick,
     boolean isGraceShared,
     boolean allowsWaivers,
+    long queueWindowMs,
     OptionalLong allowanceMs) {
   /** The last turn of a trustee whose committee has reached its shuffle floor. */
   public static final int LAST_REGULAR_TURN = 2;
@@ -49,6 +52,7 @@ public record CascadeRules(
         /* expiresByTick= */ true,
         /* isGraceShared= */ true,
         /* allowsWaivers= */ false,
+        /* queueWindowMs= */ Long.MAX_VALUE,
         /* allowanceMs= */ OptionalLong.empty());
   }
 
@@ -65,6 +69,9 @@ public record CascadeRules(
         /* expiresByTick= */ false,
         /* isGraceShared= */ false,
         /* allowsWaivers= */ true,
+        /* queueWindowMs= */ allowanceMs.isPresent()
+            ? timeouts.censorshipTimeoutMs()
+            : Long.MAX_VALUE,
         allowanceMs);
   }
 

@@ -113,6 +113,7 @@ class ManifestTest {
             false,
             false,
             true,
+            4000,
             OptionalLong.of(1_056_000));
     RuleSettings defaults = RuleSettings.createDefault(TestElection.OPENING_TIME);
     long keyDeadlineMs = TestElection.OPENING_TIME.minusDays(2).toInstant().toEpochMilli();
@@ -164,6 +165,7 @@ class ManifestTest {
             true,
             true,
             false,
+            Long.MAX_VALUE,
             OptionalLong.empty());
     assertThat(Manifest.decode(bytes).getRules())
         .isEqualTo(

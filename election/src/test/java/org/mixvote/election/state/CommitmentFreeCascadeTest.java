@@ -13,6 +13,7 @@ import org.mixvote.common.Hash;
 import org.mixvote.election.entry.InlineProof;
 import org.mixvote.election.entry.ReadyMessage;
 import org.mixvote.election.entry.ShuffleMessage;
+import org.mixvote.election.manifest.Timeouts;
 import org.mixvote.election.state.cascade.Review;
 import org.mixvote.election.testing.ElectionDriver;
 import org.mixvote.election.testing.PlaceholderMessages;
@@ -55,6 +56,37 @@ class CommitmentFreeCascadeTest {
     driver.completeSteps(MIXERS);
 
     assertThat(driver.getSnapshot().getSealedListHash()).isPresent();
+  }
+
+  @Test
+  void firstReadyAfterTheQueueWindowKeepsTheNextHolderOnlyFromVersion4() {
+    Scenarios.castAndClose(driver);
+    ElectionDriver older = Scenarios.startClosed();
+    for (ElectionDriver run : List.of(driver, older)) {
+      List.of(ofMixer(1), ofMixer(2)).forEach(run::postReady);
+      run.advanceUptime(Timeouts.DEFAULT.censorshipTimeoutMs() + 1);
+      run.postReady(ofMixer(0));
+    }
+
+    assertThat(driver.getCascade().predictNextHolder()).contains(ofMixer(2));
+    assertThat(driver.getCascade().getTurn(ofMixer(0))).isEqualTo(1);
+    assertThat(older.getCascade().predictNextHolder()).contains(ofMixer(0));
+  }
+
+  @Test
+  void leaseNamesTheMixersWithAWaiverAtItsGrantUnlessTheyAreTheMajority() {
+    Scenarios.castAndClose(driver);
+    List.of(ofMixer(3), ofMixer(4)).forEach(driver::postReady);
+    List.of(ofMixer(1), ofMixer(0))
+        .forEach(mixer -> driver.postMessage(mixer, MESSAGES.createWaiver(mixer)));
+    assertThat(driver.getLease().slowMixers()).isEmpty();
+
+    driver.postShuffle();
+    driver.postMessage(ofMixer(2), MESSAGES.createWaiver(ofMixer(2)));
+    assertThat(driver.getLease().slowMixers()).containsExactly(ofMixer(0), ofMixer(1));
+
+    driver.postShuffle();
+    assertThat(driver.getLease().slowMixers()).isEmpty();
   }
 
   @Test

@@ -63,7 +63,8 @@ public final class ReplicaDuties implements AutoCloseable {
             decorator,
             context -> createDuties(context, board, policy, hasCheckedShares::set),
             policy::mayReplaceMixers,
-            policy::isLeaseSuspended);
+            policy::isLeaseSuspended,
+            /* hasSlowLink= */ () -> false);
     Trustee trustee = TrusteeNode.startTrustee(vertx, addresses, options, board);
     return new ReplicaDuties(
         trustee,

@@ -60,6 +60,26 @@ class SaltedShuffleDutyTest extends TrusteeFixture {
   }
 
   @Test
+  void slowMixerWaivesItsFirstTurnAndLeavesTheFirstLeaseToAnother() throws Exception {
+    slowMixers.add(MIXER);
+    MIXERS
+        .subList(1, 4)
+        .forEach(mixer -> getInterceptor(mixer).isWithheld = ReadyMessage.class::isInstance);
+    startTrusteesExcept();
+    runVoting();
+    waitUntil(() -> !getInterceptor(MIXERS.getLast()).getMessages(ReadyMessage.class).isEmpty());
+    MIXERS
+        .subList(1, 4)
+        .forEach(mixer -> getInterceptor(mixer).isWithheld = ShuffleMessage.class::isInstance);
+    waitUntil(
+        () -> MIXERS.stream().allMatch(mixer -> getCascade().findReadyAttempt(mixer).isEmpty()));
+    MIXERS.forEach(mixer -> getInterceptor(mixer).isWithheld = _ -> false);
+
+    assertThat(awaitCorrectResult().acceptedShuffles()).hasSize(4).endsWith(MIXER);
+    assertThat(getCascade().getLeaseHistory().get(1).lease().slowMixers()).containsExactly(MIXER);
+  }
+
+  @Test
   void shuffleOfAnAnnouncedListIsNeverSentIfThatListIsNotLogged() throws Exception {
     Interceptor holder = getInterceptor(MIXERS.get(1));
     MIXERS.forEach(mixer -> getInterceptor(mixer).isWithheld = ReadyMessage.class::isInstance);

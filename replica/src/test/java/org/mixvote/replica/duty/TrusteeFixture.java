@@ -8,6 +8,7 @@ import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.BooleanSupplier;
@@ -65,6 +66,7 @@ abstract class TrusteeFixture {
   final Map<TrusteeId, Trustee> trustees = new HashMap<>();
   final Map<TrusteeId, Boolean> shareChecks = new ConcurrentHashMap<>();
   final Map<TrusteeId, MixerExtensions> mixerExtensions = new HashMap<>();
+  final Set<TrusteeId> slowMixers = ConcurrentHashMap.newKeySet();
   private final Map<TrusteeId, Interceptor> interceptors = new HashMap<>();
 
   @AfterEach
@@ -112,7 +114,8 @@ abstract class TrusteeFixture {
             interceptor.toDecorator(),
             duties,
             trustee.isMixer() ? _ -> true : policy::mayReplaceMixers,
-            policy::isLeaseSuspended),
+            policy::isLeaseSuspended,
+            () -> slowMixers.contains(trustee)),
         localBoard);
   }
 

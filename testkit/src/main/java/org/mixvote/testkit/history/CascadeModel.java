@@ -136,7 +136,11 @@ final class CascadeModel {
     Trustee author = entry.getAuthor();
     readyTrustees.add(author);
     boolean hasWaiver = entry.openBody().readInteger(1) == 1 || isLate(author);
-    if (waivers.putIfAbsent(author, hasWaiver) == null && hasWaiver) {
+    boolean isPastQueueWindow =
+        archive.manifest.required("format_version").asInt() >= 4
+            && author.role().equals(Trustee.MIXER)
+            && uptimeSinceCloseMs > archive.getTimeout("censorship_timeout_ms");
+    if (waivers.putIfAbsent(author, hasWaiver) == null && (hasWaiver || isPastQueueWindow)) {
       moveToBack(author);
     }
   }

@@ -10,10 +10,13 @@ import java.util.List;
 import java.util.Set;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.mixvote.election.entry.ElectionEntry;
 import org.mixvote.election.entry.ReadyMessage;
 import org.mixvote.election.entry.Reschedule;
 import org.mixvote.election.entry.RevocationReason;
+import org.mixvote.election.entry.ShuffleMessage;
 import org.mixvote.election.manifest.RuleSettings;
 import org.mixvote.election.participant.TrusteeId;
 import org.mixvote.election.testing.ElectionDriver;
@@ -168,6 +171,42 @@ class Version4RulesTest {
         .containsExactly("entry_of_other_proof");
     assertThat(findViolations(ELECTION.signEntry(MIXER, ready)))
         .containsExactly("entry_of_other_proof");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"4000, 0, 2", "4001, 2, 0"})
+  void firstReadyAfterTheQueueWindowJoinsTheBack(long delayMs, int holderIndex, int otherIndex)
+      throws IOException {
+    TestElection election =
+        new TestElection(
+            1,
+            3,
+            2,
+            builder ->
+                builder
+                    .setRuleSettings(TestElection.VERSION_4_RULE_SETTINGS)
+                    .setMinimumBallotCount(1));
+    ElectionDriver run = new ElectionDriver(election);
+    run.completeCeremony();
+    run.openPolls();
+    run.castBallot(0, 1);
+    run.closePolls();
+    List.of(1, 2).forEach(index -> run.postReady(TrusteeId.ofMixer(index)));
+    run.advanceUptime(delayMs);
+    run.postReady(MIXER);
+    run.postShuffle();
+    ShuffleMessage shuffle = new PlaceholderMessages(election).createShuffle(run.getLease(), 1);
+
+    assertThat(
+            files.findViolations(
+                election,
+                run.getLog(),
+                election.signEntry(TrusteeId.ofMixer(holderIndex), shuffle)))
+        .isEmpty();
+    assertThat(
+            files.findViolations(
+                election, run.getLog(), election.signEntry(TrusteeId.ofMixer(otherIndex), shuffle)))
+        .containsExactly("shuffle_without_lease");
   }
 
   @Test

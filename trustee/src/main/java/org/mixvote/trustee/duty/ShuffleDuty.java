@@ -5,6 +5,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.OptionalInt;
 import java.util.concurrent.CancellationException;
+import java.util.function.BooleanSupplier;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import org.mixvote.common.Hash;
@@ -31,6 +32,7 @@ public final class ShuffleDuty implements Duty {
   private final ShuffleCache shuffleCache;
   private final Predicate<ElectionSnapshot> mayPostReady;
   private final Predicate<ElectionSnapshot> isLeaseSuspended;
+  private final BooleanSupplier hasSlowLink;
   private @Nullable Lease abandonedLease;
 
   private @Nullable ShuffleMessage shuffleMessage;
@@ -40,7 +42,9 @@ public final class ShuffleDuty implements Duty {
       ShufflePreparation preparation,
       ShuffleCache shuffleCache,
       Predicate<ElectionSnapshot> mayPostReady,
-      Predicate<ElectionSnapshot> isLeaseSuspended) {
+      Predicate<ElectionSnapshot> isLeaseSuspended,
+      BooleanSupplier hasSlowLink) {
+    this.hasSlowLink = hasSlowLink;
     this.shuffleCache = shuffleCache;
     this.context = context;
     this.preparation = preparation;
@@ -110,6 +114,13 @@ public final class ShuffleDuty implements Duty {
     ReadyMessage ready =
         preparation.prepareReady(
             cascade, attempt, () -> mayPostReady.test(context.getNewestSnapshot()));
+    if (attempt == 1 && hasSlowLink.getAsBoolean()) {
+      // The first Ready gets the first lease at once, even with a waiver.
+      if (cascade.isFirstLeaseAwaited()) {
+        return;
+      }
+      ready = new ReadyMessage(/* hasWaiver= */ true, attempt, ready.keepList());
+    }
     // A late Ready forfeits a mixer's first turn, whereas heartbeats can extend that turn.
     if (context.self().isMixer() && snapshot.manifest().getRules().cascade().allowsWaivers()) {
       context.publisher().publishMessage(ready);

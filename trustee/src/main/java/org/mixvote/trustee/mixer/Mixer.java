@@ -57,6 +57,7 @@ public final class Mixer implements AutoCloseable {
   /** Starts a mixer whose trustee has its collaborators wrapped by {@code decorator}. */
   public static Mixer start(MixerConfiguration configuration, TrusteeDecorator decorator)
       throws IOException {
+    LinkClassifier link = new LinkClassifier(configuration);
     TrusteeOptions options =
         new TrusteeOptions(
             configuration.manifest(),
@@ -65,7 +66,8 @@ public final class Mixer implements AutoCloseable {
             decorator,
             _ -> Map.of(),
             _ -> true,
-            _ -> false);
+            _ -> false,
+            link::isSlow);
     int coreCount = Runtime.getRuntime().availableProcessors();
     ResourceStack resources = new ResourceStack();
     try {
@@ -108,6 +110,7 @@ public final class Mixer implements AutoCloseable {
       monitor.addReportRoute(router);
       relay.addRoutes(router, decorator.relay());
       CheckpointRoute.addRoute(router, configuration.manifest(), trustee);
+      LinkProbeRoute.addRoutes(router, configuration.manifest(), () -> hasClosed(trustee));
 
       HttpListener listener =
           TrusteeNode.startNodeListener(
@@ -118,6 +121,8 @@ public final class Mixer implements AutoCloseable {
               router);
       monitor.startMonitoring(
           trustee, configuration.dataDirectory(), new ListenerMetrics(listener));
+      link.startMeasuring(vertx, trustee::findNewestSnapshot);
+      resources.addResource(link);
       follower
           .getTermination()
           .exceptionally(
@@ -153,6 +158,13 @@ public final class Mixer implements AutoCloseable {
   public void close() {
     resources.close();
     closing.complete(null);
+  }
+
+  private static boolean hasClosed(Trustee trustee) {
+    return trustee
+        .findNewestSnapshot()
+        .filter(snapshot -> snapshot.schedule().hasClosed())
+        .isPresent();
   }
 
   /**

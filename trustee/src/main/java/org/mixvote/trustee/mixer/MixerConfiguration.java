@@ -1,6 +1,7 @@
 package org.mixvote.trustee.mixer;
 
 import java.nio.file.Path;
+import java.util.OptionalInt;
 import org.mixvote.common.VerificationException;
 import org.mixvote.election.manifest.Manifest;
 import org.mixvote.election.participant.Address;
@@ -8,9 +9,23 @@ import org.mixvote.election.participant.AddressSource;
 import org.mixvote.election.participant.KeyFile;
 import org.mixvote.election.participant.Role;
 
-/** What a mixer's operator supplies. {@code dataDirectory} is created if absent. */
+/**
+ * What a mixer's operator supplies.
+ *
+ * @param dataDirectory created if absent
+ * @param linkRateMbps the rate of the link's slower direction, or empty if the mixer measures it
+ */
 public record MixerConfiguration(
-    Manifest manifest, AddressSource addresses, KeyFile key, Path dataDirectory) {
+    Manifest manifest,
+    AddressSource addresses,
+    KeyFile key,
+    Path dataDirectory,
+    OptionalInt linkRateMbps) {
+  public MixerConfiguration(
+      Manifest manifest, AddressSource addresses, KeyFile key, Path dataDirectory) {
+    this(manifest, addresses, key, dataDirectory, OptionalInt.empty());
+  }
+
   public MixerConfiguration {
     if (key.getRole() != Role.MIXER) {
       throw new VerificationException(

@@ -163,6 +163,11 @@ public final class Cascade {
     return queue.hasWaiver(trustee);
   }
 
+  /** Tells whether no lease has been granted, and the queue still has the manifest's order. */
+  public boolean isFirstLeaseAwaited() {
+    return queue.history().isEmpty() && cascadeClock.elapsedMs() <= getRules().queueWindowMs();
+  }
+
   public CascadeStatus getStatus(TrusteeId trustee) {
     return getEligibility().getStatus(trustee);
   }
@@ -277,7 +282,7 @@ public final class Cascade {
         PREMATURE,
         () -> trustee + " has no accepted commitment");
     Cascade next = new Cascade(this);
-    next.queue = queue.withRequest(trustee, ready, cascadeClock.impliesWaiver(trustee));
+    next.queue = queue.withRequest(trustee, ready, cascadeClock);
     return next.sealOrGrant(clock);
   }
 

@@ -29,6 +29,13 @@ record CascadeClock(
     return rules.allowsWaivers() && trustee.isMixer() && elapsedMs > rules.graceMs();
   }
 
+  /**
+   * Tells whether a first {@code Ready} of {@code trustee} is too late for the manifest's order.
+   */
+  boolean isPastQueueWindow(TrusteeId trustee) {
+    return trustee.isMixer() && elapsedMs > rules.queueWindowMs();
+  }
+
   boolean isPastDeadline() {
     return elapsedMs > rules.deadlineMs();
   }

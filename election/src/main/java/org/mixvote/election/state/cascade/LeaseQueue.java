@@ -19,7 +19,8 @@ import org.mixvote.election.state.time.BoardClock;
 /**
  * The requests for leases and the leases granted.
  *
- * @param order all trustees; an expiry, a waiver or a voided lease moves one to the back
+ * @param order all trustees; an expiry, a waiver, a late first {@code Ready} or a voided lease
+ *     moves one to the back
  * @param requests each trustee's latest {@code Ready}, with the waiver that its first one had or
  *     implied
  */
@@ -79,12 +80,15 @@ record LeaseQueue(
             .count();
   }
 
-  LeaseQueue withRequest(TrusteeId trustee, ReadyMessage ready, boolean isLate) {
-    boolean isNewWaiver = ready.attempt() == 1 && (ready.hasWaiver() || isLate);
+  LeaseQueue withRequest(TrusteeId trustee, ReadyMessage ready, CascadeClock clock) {
+    boolean isFirst = ready.attempt() == 1;
+    boolean isNewWaiver = isFirst && (ready.hasWaiver() || clock.impliesWaiver(trustee));
     ReadyMessage request =
         new ReadyMessage(isNewWaiver || hasWaiver(trustee), ready.attempt(), ready.keepList());
     return new LeaseQueue(
-        isNewWaiver ? moveToBack(List.of(trustee)) : order,
+        isNewWaiver || (isFirst && clock.isPastQueueWindow(trustee))
+            ? moveToBack(List.of(trustee))
+            : order,
         ImmutableCollections.putEntry(requests, trustee, request),
         expiryCounts,
         history);
@@ -100,7 +104,8 @@ record LeaseQueue(
             getGeneration(holder, inputHash),
             clock.timeMs(),
             durationMs,
-            clock.uptimeMs() + durationMs);
+            clock.uptimeMs() + durationMs,
+            listSlowMixers());
     return new LeaseQueue(
         order,
         requests,
@@ -136,6 +141,14 @@ record LeaseQueue(
       }
     }
     return new LeaseQueue(moveToBack(holders), requests, expiryCounts, List.copyOf(records));
+  }
+
+  /** If most mixers have a waiver, they are not slow in comparison with the others. */
+  private List<TrusteeId> listSlowMixers() {
+    List<TrusteeId> mixers = requests.keySet().stream().filter(this::hasWaiver).toList();
+    return 2L * mixers.size() > order.stream().filter(TrusteeId::isMixer).count()
+        ? List.of()
+        : mixers;
   }
 
   private List<TrusteeId> moveToBack(List<TrusteeId> trustees) {
