@@ -33,7 +33,7 @@ class HeapGrowthTest {
       Instant openingTime = manifest.getOpeningTime().toInstant();
       for (Instant now : List.of(openingTime, openingTime.minusSeconds(1))) {
         System.gc();
-        HeapWarmUp.growHeap(manifest, now);
+        HeapWarmUp.growHeap(manifest, Role.MIXER, now);
         System.gc();
         System.out.println(Runtime.getRuntime().totalMemory() >> 20);
       }

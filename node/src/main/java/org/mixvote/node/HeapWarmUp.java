@@ -5,15 +5,16 @@ import java.lang.management.ManagementFactory;
 import java.time.Instant;
 import java.util.stream.LongStream;
 import org.mixvote.election.manifest.Manifest;
+import org.mixvote.election.manifest.ShuffleScheme;
+import org.mixvote.election.participant.Role;
 
 /**
- * Grows the heap of a large election's node before it starts. Otherwise the heap grows during the
- * cascade, and collections that copy into untouched pages pause for up to a second. {@code
- * -XX:+AlwaysPreTouch} would do the same to every command and every small election.
+ * Grows the heap of a large election's node to its {@link HeapEstimate} before it starts, and keeps
+ * it there unless live data needs more. Otherwise the heap grows during the cascade, and a virtual
+ * machine takes up to 10 s to touch a gigabyte for the first time.
  */
 public final class HeapWarmUp {
   private static final int MINIMUM_ROLL_SIZE = 1_000_000;
-  private static final long BYTES_PER_ROLL_ENTRY = 4000;
   private static final long RESERVED_BYTE_COUNT = 256L << 20;
 
   /** Just below a multiple of every region size up to 32 MiB, with room for the array's header. */
@@ -22,29 +23,40 @@ public final class HeapWarmUp {
   private HeapWarmUp() {}
 
   /**
-   * Does nothing from the opening time on, when a restart must be quick. Must be called while no
-   * other thread allocates.
+   * Touches no memory from the opening time on, when a restart must be quick. Must be called while
+   * no other thread allocates.
    */
-  public static void growHeap(Manifest manifest, Instant now) {
-    long byteCount = computeByteCount(manifest.getRollSize(), Runtime.getRuntime().maxMemory());
-    if (byteCount > 0 && now.isBefore(manifest.getOpeningTime().toInstant())) {
-      HotSpotDiagnosticMXBean options =
-          ManagementFactory.getPlatformMXBean(HotSpotDiagnosticMXBean.class);
-      // Other collectors cannot fill that much of the heap with live arrays.
-      if (Boolean.parseBoolean(options.getVMOption("UseG1GC").getValue())) {
-        options.setVMOption("MaxHeapFreeRatio", "100");
-        var _ =
-            LongStream.range(0, byteCount / BLOCK_BYTE_COUNT)
-                .parallel()
-                .mapToObj(_ -> new byte[BLOCK_BYTE_COUNT])
-                .toList();
-      }
+  public static void growHeap(Manifest manifest, Role role, Instant now) {
+    long byteCount =
+        computeByteCount(
+            role,
+            manifest.getShuffleScheme(),
+            manifest.getRollSize(),
+            Runtime.getRuntime().maxMemory());
+    HotSpotDiagnosticMXBean options =
+        ManagementFactory.getPlatformMXBean(HotSpotDiagnosticMXBean.class);
+    // Other collectors cannot fill that much of the heap with live arrays.
+    if (byteCount == 0 || !Boolean.parseBoolean(options.getVMOption("UseG1GC").getValue())) {
+      return;
+    }
+    options.setVMOption("MinHeapFreeRatio", "0");
+    if (now.isBefore(manifest.getOpeningTime().toInstant())) {
+      options.setVMOption("MaxHeapFreeRatio", "100");
+
+      var _ =
+          LongStream.range(0, byteCount / BLOCK_BYTE_COUNT)
+              .parallel()
+              .mapToObj(_ -> new byte[BLOCK_BYTE_COUNT])
+              .toList();
     }
   }
 
-  static long computeByteCount(int rollSize, long heapLimit) {
+  static long computeByteCount(Role role, ShuffleScheme scheme, int rollSize, long heapLimit) {
     return rollSize < MINIMUM_ROLL_SIZE
         ? 0
-        : Math.clamp(heapLimit - RESERVED_BYTE_COUNT, 0, BYTES_PER_ROLL_ENTRY * rollSize);
+        : Math.clamp(
+            heapLimit - RESERVED_BYTE_COUNT,
+            0,
+            HeapEstimate.computeByteCount(role, scheme, rollSize));
   }
 }

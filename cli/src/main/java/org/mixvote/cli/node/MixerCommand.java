@@ -100,7 +100,7 @@ public final class MixerCommand {
       server.configureProcess();
       NodeSettings settings = node.resolveSettings(node.collectFiles());
       Manifest manifest = settings.readManifest();
-      HeapWarmUp.growHeap(manifest, time.getClock().instant());
+      HeapWarmUp.growHeap(manifest, Role.MIXER, time.getClock().instant());
       KeyFile key = SecretInput.readNodeKey(settings, Role.MIXER);
       StopSignals signals = StopSignals.installHandler();
       try (AddressesFile addresses = settings.watchAddresses(manifest, key);

@@ -105,7 +105,7 @@ public final class ReplicaCommand {
       // A rehearsal's polls can be open before the opening time, and growing the heap can take
       // 20 s, during which the board may lack a quorum.
       if (!(isRestart && manifest.isRehearsal())) {
-        HeapWarmUp.growHeap(manifest, time.getClock().instant());
+        HeapWarmUp.growHeap(manifest, Role.REPLICA, time.getClock().instant());
       }
       KeyFile key = SecretInput.readNodeKey(settings, Role.REPLICA);
       StopSignals signals = StopSignals.installHandler();

@@ -9,6 +9,7 @@ import org.mixvote.crypto.records.RecordLayout;
 import org.mixvote.election.manifest.ShuffleScheme;
 import org.mixvote.election.participant.Role;
 import org.mixvote.math.Scalar;
+import org.mixvote.node.HeapEstimate;
 import org.mixvote.node.preflight.Finding.Verdict;
 import org.mixvote.transport.admission.ConnectionLimits;
 import org.mixvote.transport.admission.DescriptorBudget;
@@ -16,10 +17,6 @@ import org.mixvote.transport.admission.DescriptorBudget;
 /** Compares a machine with what an election needs at full turnout. */
 record ResourceChecks(Role role, int rollSize, int trusteeCount, ShuffleScheme scheme) {
   private static final long GIBIBYTE = 1L << 30;
-  private static final long BASE_HEAP_BYTE_COUNT = 128L << 20;
-
-  /** Gives about the 12 GiB with which the measured election of 4,000,000 ballots ran. */
-  private static final long HEAP_BYTES_PER_VOTER = 3000;
 
   /** The roll, a ballot and a revote, with their indexes. */
   private static final long LOG_BYTES_PER_VOTER = 1000;
@@ -125,7 +122,7 @@ record ResourceChecks(Role role, int rollSize, int trusteeCount, ShuffleScheme s
   }
 
   private Finding checkMemory(Machine machine) {
-    long heapByteCount = BASE_HEAP_BYTE_COUNT + HEAP_BYTES_PER_VOTER * rollSize;
+    long heapByteCount = HeapEstimate.computeByteCount(role, scheme, rollSize);
     long memoryByteCount = GIBIBYTE + heapByteCount * 3 / 2;
     return new Finding(
         "memory",

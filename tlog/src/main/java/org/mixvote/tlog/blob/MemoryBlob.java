@@ -3,6 +3,7 @@ package org.mixvote.tlog.blob;
 import java.util.Arrays;
 import java.util.List;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.mixvote.common.Hash;
 
 /** A blob whose chunks are on the heap. */
@@ -50,18 +51,29 @@ public final class MemoryBlob implements Blob {
   }
 
   public static MemoryBlob generate(int recordSize, int recordCount, RecordEncoder encoder) {
+    return new MemoryBlob(
+        recordSize, recordCount, streamChunks(recordSize, recordCount, encoder).toList());
+  }
+
+  /** Returns the reference of what {@link #generate} returns, without retaining any chunk. */
+  public static BlobReference computeReference(
+      int recordSize, int recordCount, RecordEncoder encoder) {
+    List<Hash> chunkHashes =
+        streamChunks(recordSize, recordCount, encoder).map(Hash::compute).toList();
+    return new BlobDescriptor(recordSize, recordCount, chunkHashes).getReference();
+  }
+
+  private static Stream<byte[]> streamChunks(
+      int recordSize, int recordCount, RecordEncoder encoder) {
     BlobDescriptor.requireValidDimensions(recordSize, recordCount);
     int recordsPerChunk = BlobDescriptor.getRecordsPerChunk(recordSize);
-    List<byte[]> chunks =
-        IntStream.range(0, BlobDescriptor.countChunks(recordSize, recordCount))
-            .parallel()
-            .map(chunkIndex -> chunkIndex * recordsPerChunk)
-            .mapToObj(
-                start ->
-                    encoder.encodeRecords(
-                        start, start + Math.min(recordsPerChunk, recordCount - start)))
-            .toList();
-    return new MemoryBlob(recordSize, recordCount, chunks);
+    return IntStream.range(0, BlobDescriptor.countChunks(recordSize, recordCount))
+        .parallel()
+        .map(chunkIndex -> chunkIndex * recordsPerChunk)
+        .mapToObj(
+            start ->
+                encoder.encodeRecords(
+                    start, start + Math.min(recordsPerChunk, recordCount - start)));
   }
 
   @Override

@@ -104,7 +104,7 @@ final class TereliusWikstromPreparation implements ShufflePreparation {
   /** The prover needs the whole list, so it shares the verifier's. */
   @Override
   public Optional<ListHandle> openAnnouncedList(Lease lease, BlobReference output) {
-    return context.openAnnouncedShuffle(lease).decodeOutput(output).map(ListHandle.class::cast);
+    return context.openAnnouncedShuffle(lease).decodeOutput(output);
   }
 
   @Override

@@ -9,7 +9,7 @@ import java.util.function.Supplier;
 import org.mixvote.common.Hash;
 import org.mixvote.common.MalformedDataException;
 import org.mixvote.common.VerificationException;
-import org.mixvote.crypto.elgamal.CiphertextList;
+import org.mixvote.crypto.elgamal.ListHandle;
 import org.mixvote.tlog.blob.BlobReference;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -35,7 +35,7 @@ public final class AnnouncedShuffle {
   /**
    * Decodes and hashes {@code output} as it arrives. Returns it, if the step still needs it then.
    */
-  public Optional<CiphertextList> decodeOutput(BlobReference output) {
+  public Optional<ListHandle> decodeOutput(BlobReference output) {
     return computeSpeculatively(List.of(output), () -> verifier.decodeOutput(step, output))
         .filter(_ -> step.needsBlob(output));
   }

@@ -11,7 +11,7 @@ import org.mixvote.common.VerificationException;
 import org.mixvote.crypto.bayergroth.DecodedProof;
 import org.mixvote.crypto.bayergroth.ShuffleCheck;
 import org.mixvote.crypto.bayergroth.VerificationRun;
-import org.mixvote.crypto.elgamal.CiphertextList;
+import org.mixvote.crypto.elgamal.ListHandle;
 import org.mixvote.election.state.ElectionSnapshot;
 import org.mixvote.election.state.collection.ImmutableCollections;
 import org.mixvote.election.verification.BayerGrothVerifier;
@@ -49,7 +49,7 @@ final class BayerGrothStepVerifier extends StepVerifier {
   }
 
   @Override
-  CiphertextList decodeOutput(CascadeStep step, BlobReference output) {
+  ListHandle decodeOutput(CascadeStep step, BlobReference output) {
     return step.decodeAnnouncedList(output);
   }
 
@@ -126,7 +126,7 @@ final class BayerGrothStepVerifier extends StepVerifier {
   /** Throws the defects that need no run: those of the encodings and the commitment equations. */
   private Run appendStep(Run run, CascadeStep step) {
     // A malformed input is not a defect of this step, and throws MalformedDataException here.
-    CiphertextList input = steps.getList(step.getLease().inputHash());
+    ListHandle input = steps.getList(step.getLease().inputHash());
     DecodedProof proof = verifier.decodeProof(steps.getSnapshot(), step.getEntry());
     VerificationRun equations = run.equations().append(proof, input);
     try {

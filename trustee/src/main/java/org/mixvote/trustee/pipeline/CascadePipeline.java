@@ -55,7 +55,7 @@ public final class CascadePipeline implements CascadeChecker {
     ValidShuffleCache validShuffles = new ValidShuffleCache(cacheDirectory);
     this.blobs = blobs;
     this.plainVerifier = new CascadeVerifier(manifest, blobs, cache);
-    this.steps = new StepTable(blobs);
+    this.steps = new StepTable(manifest.getShuffleScheme(), self, blobs);
     this.stepVerifier =
         switch (plainVerifier.getProofVerifier()) {
           case TereliusWikstromVerifier verifier ->
@@ -189,9 +189,7 @@ public final class CascadePipeline implements CascadeChecker {
   public ListHandle verifySealedList(ElectionSnapshot snapshot) {
     verifyOrDeferShuffles(
         snapshot, snapshot.cascade().orElseThrow().getShuffles().getLast().getAuthor());
-    return new TranscriptVerifier(snapshot.manifest(), blobs, this)
-        .verifySealedList(snapshot)
-        .readAll();
+    return new TranscriptVerifier(snapshot.manifest(), blobs, this).verifySealedList(snapshot);
   }
 
   /** Returns the checker of the entries that follow the seal, after {@link #verifySealedList}. */

@@ -6,7 +6,7 @@ import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import org.mixvote.common.VerificationException;
-import org.mixvote.crypto.elgamal.CiphertextList;
+import org.mixvote.crypto.elgamal.ListHandle;
 import org.mixvote.crypto.records.RecordSource;
 import org.mixvote.election.entry.Logged;
 import org.mixvote.election.entry.ShuffleMessage;
@@ -26,17 +26,19 @@ import org.mixvote.tlog.blob.BlobReference;
  * Cancelling and releasing never block.
  */
 final class CascadeStep {
-  private record Output(BlobReference reference, CiphertextList list) {}
+  private record Output(BlobReference reference, ListHandle list) {}
 
   private final Lease lease;
   private final BlobReader blobs;
+  private final Function<RecordSource, ListHandle> decoder;
   private volatile StepStatus status = StepStatus.OPEN;
   private volatile Optional<Logged<ShuffleMessage>> entry = Optional.empty();
   private volatile Optional<VerificationException> defect = Optional.empty();
   private volatile @Nullable Output output;
   private final StepSums sums = new StepSums(this);
 
-  CascadeStep(Lease lease, BlobReader blobs) {
+  CascadeStep(Lease lease, BlobReader blobs, Function<RecordSource, ListHandle> decoder) {
+    this.decoder = decoder;
     this.lease = lease;
     this.blobs = blobs;
   }
@@ -88,13 +90,13 @@ final class CascadeStep {
   }
 
   /** Returns the logged output. It does not need the holder's commitment. */
-  CiphertextList getOutputList() {
+  ListHandle getOutputList() {
     return decodeList(
         getMessage().output().reference(), reference -> BlobRecords.open(blobs, reference));
   }
 
   /** Decodes {@code output} as it arrives, for as long as this step needs it. */
-  CiphertextList decodeAnnouncedList(BlobReference output) {
+  ListHandle decodeAnnouncedList(BlobReference output) {
     return decodeList(output, this::openRecords);
   }
 
@@ -123,7 +125,7 @@ final class CascadeStep {
     entry = Optional.of(loggedEntry);
   }
 
-  void recordOutput(BlobReference reference, CiphertextList list) {
+  void recordOutput(BlobReference reference, ListHandle list) {
     output = new Output(reference, list);
   }
 
@@ -151,21 +153,20 @@ final class CascadeStep {
     sums.releaseAll();
   }
 
-  private Optional<CiphertextList> findOutput(BlobReference reference) {
+  private Optional<ListHandle> findOutput(BlobReference reference) {
     return Optional.ofNullable(output)
         .filter(decoded -> decoded.reference().equals(reference))
         .map(Output::list);
   }
 
-  private CiphertextList decodeList(
+  private ListHandle decodeList(
       BlobReference reference, Function<BlobReference, RecordSource> opener) {
     return findOutput(reference).orElseGet(() -> decodeListOnce(reference, opener));
   }
 
-  private synchronized CiphertextList decodeListOnce(
+  private synchronized ListHandle decodeListOnce(
       BlobReference reference, Function<BlobReference, RecordSource> opener) {
-    CiphertextList list =
-        findOutput(reference).orElseGet(() -> CiphertextList.decode(opener.apply(reference)));
+    ListHandle list = findOutput(reference).orElseGet(() -> decoder.apply(opener.apply(reference)));
     recordOutput(reference, list);
     return list;
   }

@@ -7,11 +7,17 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.SequencedMap;
 import java.util.Set;
+import java.util.function.Function;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.mixvote.common.Hash;
 import org.mixvote.crypto.elgamal.CiphertextList;
+import org.mixvote.crypto.elgamal.ListHandle;
+import org.mixvote.crypto.elgamal.SegmentedList;
+import org.mixvote.crypto.records.RecordSource;
 import org.mixvote.election.entry.ShuffleMessage;
+import org.mixvote.election.manifest.ShuffleScheme;
+import org.mixvote.election.participant.TrusteeId;
 import org.mixvote.election.state.ElectionSnapshot;
 import org.mixvote.election.state.ballots.CascadeInput;
 import org.mixvote.election.state.cascade.Cascade;
@@ -32,12 +38,21 @@ final class StepTable {
   static final int MAXIMUM_DECODED_STEP_COUNT = 2;
 
   private final BlobReader blobs;
+  private final Function<RecordSource, ListHandle> decoder;
+
+  private final int maximumDecodedStepCount;
+
   private final SequencedMap<Lease, CascadeStep> steps = new LinkedHashMap<>();
-  private final Memo<Hash, CiphertextList> cascadeInput = new Memo<>(1);
+  private final Memo<Hash, ListHandle> cascadeInput = new Memo<>(1);
   private volatile @Nullable ElectionSnapshot newestSnapshot;
 
-  StepTable(BlobReader blobs) {
+  StepTable(ShuffleScheme scheme, TrusteeId self, BlobReader blobs) {
     this.blobs = blobs;
+    // The Terelius-Wikström proof works on whole arrays.
+    decoder = scheme.hasCommitments() ? CiphertextList::decode : SegmentedList::decode;
+    // Nothing waits for the sums of a mixer, so it saves a list by decoding the next one later.
+    maximumDecodedStepCount =
+        scheme.hasCommitments() || !self.isMixer() ? MAXIMUM_DECODED_STEP_COUNT : 1;
   }
 
   ElectionSnapshot getSnapshot() {
@@ -123,14 +138,14 @@ final class StepTable {
 
   /** Tells whether the live lease's output can be decoded within the limit on decoded steps. */
   synchronized boolean hasDecodingCapacity() {
-    return streamOutstandingSteps().count() < MAXIMUM_DECODED_STEP_COUNT;
+    return streamOutstandingSteps().count() < maximumDecodedStepCount;
   }
 
   /** Returns the cascade's input or a logged output. */
-  CiphertextList getList(Hash listHash) {
+  ListHandle getList(Hash listHash) {
     CascadeInput input = getCascade().getInput();
     return listHash.equals(input.getHash())
-        ? cascadeInput.getOrCompute(listHash, () -> CiphertextList.decode(input))
+        ? cascadeInput.getOrCompute(listHash, () -> decoder.apply(input))
         : getProducer(listHash).getOutputList();
   }
 
@@ -149,7 +164,7 @@ final class StepTable {
         .reduce((_, later) -> later)
         .ifPresent(step -> neededHashes.add(step.getMessage().getOutputHash()));
     streamOutstandingSteps()
-        .limit(MAXIMUM_DECODED_STEP_COUNT)
+        .limit(maximumDecodedStepCount)
         .map(CascadeStep::getMessage)
         .forEach(
             message -> neededHashes.addAll(List.of(message.inputHash(), message.getOutputHash())));
@@ -164,7 +179,7 @@ final class StepTable {
   private void updateSteps(Cascade cascade) {
     for (LeaseRecord granted : cascade.getLeaseHistory()) {
       CascadeStep step =
-          steps.computeIfAbsent(granted.lease(), lease -> new CascadeStep(lease, blobs));
+          steps.computeIfAbsent(granted.lease(), lease -> new CascadeStep(lease, blobs, decoder));
       cascade.getVoidedShuffles().stream()
           .filter(granted.lease()::isCompletedBy)
           .forEach(step::recordEntry);

@@ -2,7 +2,7 @@ package org.mixvote.trustee.pipeline;
 
 import java.util.Optional;
 import org.mixvote.common.VerificationException;
-import org.mixvote.crypto.elgamal.CiphertextList;
+import org.mixvote.crypto.elgamal.ListHandle;
 import org.mixvote.election.participant.TrusteeId;
 import org.mixvote.election.state.ElectionSnapshot;
 import org.mixvote.tlog.blob.BlobReference;
@@ -29,7 +29,7 @@ abstract sealed class StepVerifier permits TereliusWikstromStepVerifier, BayerGr
   void prepareStep(ElectionSnapshot snapshot, TrusteeId holder) {}
 
   /** Decodes {@code output} as it arrives, without this object's monitor, or throws. */
-  abstract CiphertextList decodeOutput(CascadeStep step, BlobReference output);
+  abstract ListHandle decodeOutput(CascadeStep step, BlobReference output);
 
   /** Leaves an open, logged step checked or, only if {@code mayDefer}, deferred. */
   abstract void verifyStep(CascadeStep step, boolean mayDefer);

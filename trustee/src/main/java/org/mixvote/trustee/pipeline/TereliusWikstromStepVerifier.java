@@ -10,6 +10,7 @@ import java.util.function.BooleanSupplier;
 import org.mixvote.common.Hash;
 import org.mixvote.common.VerificationException;
 import org.mixvote.crypto.elgamal.CiphertextList;
+import org.mixvote.crypto.elgamal.ListHandle;
 import org.mixvote.crypto.shuffle.BatchedInput;
 import org.mixvote.crypto.shuffle.DeferredSums;
 import org.mixvote.crypto.shuffle.ReplySums;
@@ -67,7 +68,7 @@ final class TereliusWikstromStepVerifier extends StepVerifier {
   }
 
   @Override
-  CiphertextList decodeOutput(CascadeStep step, BlobReference output) {
+  ListHandle decodeOutput(CascadeStep step, BlobReference output) {
     return decodeStatement(step, output).getOutput();
   }
 
@@ -75,7 +76,7 @@ final class TereliusWikstromStepVerifier extends StepVerifier {
   private ShuffleVerifier decodeStatement(CascadeStep step, BlobReference output) {
     ElectionSnapshot snapshot = steps.getSnapshot();
     TrusteeId holder = step.getLease().holder();
-    CiphertextList input = steps.getList(step.getLease().inputHash());
+    CiphertextList input = steps.getList(step.getLease().inputHash()).readAll();
     return step.getSums()
         .decodeStatement(
             output,
@@ -105,7 +106,7 @@ final class TereliusWikstromStepVerifier extends StepVerifier {
                     session,
                     seed,
                     commitments.shrinkCommitment(steps.getSnapshot(), lease.holder()),
-                    steps.getList(lease.inputHash()),
+                    steps.getList(lease.inputHash()).readAll(),
                     deferred,
                     () -> !step.isOpen()));
   }
@@ -200,7 +201,7 @@ final class TereliusWikstromStepVerifier extends StepVerifier {
   private void checkDeferredSteps() {
     Hash outputHash = deferredSteps.getLast().getMessage().getOutputHash();
     hasDeferralFailed =
-        hasDeferralFailed || !deferredSums.checkSums(session, steps.getList(outputHash));
+        hasDeferralFailed || !deferredSums.checkSums(session, steps.getList(outputHash).readAll());
     endDeferral(hasDeferralFailed ? findDeferredDefects() : Map.of());
   }
 

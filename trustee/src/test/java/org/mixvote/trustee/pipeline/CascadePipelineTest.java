@@ -17,7 +17,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.mixvote.common.VerificationException;
-import org.mixvote.crypto.elgamal.CiphertextList;
+import org.mixvote.crypto.elgamal.ListHandle;
 import org.mixvote.crypto.records.RecordCodec;
 import org.mixvote.election.entry.CommitmentMessage;
 import org.mixvote.election.entry.ShuffleMessage;
@@ -38,7 +38,7 @@ class CascadePipelineTest extends PipelineFixture {
     pipeline.prepareShuffle(driver.getSnapshot(), ofMixer(0));
     AnnouncedShuffle announced =
         pipeline.openAnnouncedShuffle(driver.getSnapshot(), driver.getLease());
-    CiphertextList output = announced.decodeOutput(message.output().reference()).orElseThrow();
+    ListHandle output = announced.decodeOutput(message.output().reference()).orElseThrow();
     announced.sumReply(message.output().reference(), message.reply().reference());
     trustees.decideShuffle(message, true);
 

@@ -39,9 +39,8 @@ public final class CascadeInput implements RecordSource {
   public synchronized Hash getHash() {
     if (hash == null) {
       hash =
-          MemoryBlob.generate(
+          MemoryBlob.computeReference(
                   getRecordSize(), getRecordCount(), (from, to) -> readRecords(from, to - from))
-              .getReference()
               .id();
     }
     return hash;
