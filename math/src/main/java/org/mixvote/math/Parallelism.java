@@ -68,6 +68,11 @@ public final class Parallelism {
     WorkerPool.runConcurrently(action, blockingAction);
   }
 
+  /** Makes the current thread ask {@code priority} before each of its later outermost loops. */
+  public static void setThreadPriority(Supplier<Priority> priority) {
+    WorkerPool.setThreadPriority(priority);
+  }
+
   /** Calls {@code action} in this thread; other threads help its loops only when otherwise idle. */
   public static <T> T callAtLowPriority(Supplier<T> action) {
     return WorkerPool.callAtPriority(Priority.BACKGROUND, action);

@@ -19,6 +19,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.mixvote.math.parallel.Priority;
 
 @Timeout(value = 120, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
 class ParallelismTest extends MultiThreadedTestBase {
@@ -166,6 +167,27 @@ class ParallelismTest extends MultiThreadedTestBase {
     assertThat(idleThreads).containsExactly(Thread.currentThread());
     assertThat(Duration.ofNanos(System.nanoTime() - startNanos))
         .isGreaterThan(Duration.ofMillis(500));
+  }
+
+  @Test
+  void threadPriorityIsAskedOnceForEachOutermostLoop() throws InterruptedException {
+    Parallelism.setThreadCount(4);
+    AtomicInteger queryCount = new AtomicInteger();
+    Thread.ofPlatform()
+        .start(
+            () -> {
+              Parallelism.setThreadPriority(
+                  () -> {
+                    queryCount.incrementAndGet();
+                    return Priority.BACKGROUND;
+                  });
+              for (int loopIndex = 0; loopIndex < 3; loopIndex++) {
+                Parallelism.forEachIndex(8, _ -> Parallelism.forEachIndex(8, _ -> {}));
+              }
+            })
+        .join();
+
+    assertThat(queryCount).hasValue(3);
   }
 
   private static void awaitLatch(CountDownLatch latch) {

@@ -1,5 +1,10 @@
 package org.mixvote.trustee;
 
+import static org.mixvote.trustee.schedule.WorkClass.AWAITED;
+import static org.mixvote.trustee.schedule.WorkClass.OWN_STEP;
+import static org.mixvote.trustee.schedule.WorkClass.PREPARATION;
+import static org.mixvote.trustee.schedule.WorkClass.VERIFICATION;
+
 import java.io.IOException;
 import java.time.Duration;
 import java.util.Optional;
@@ -21,7 +26,6 @@ import org.mixvote.trustee.duty.BlobRecoveryDuty;
 import org.mixvote.trustee.duty.CeremonyDuty;
 import org.mixvote.trustee.duty.DecryptionDuty;
 import org.mixvote.trustee.duty.DutyContext;
-import org.mixvote.trustee.duty.DutyRunner;
 import org.mixvote.trustee.duty.EarlyShuffleDuty;
 import org.mixvote.trustee.duty.PreparationDuty;
 import org.mixvote.trustee.duty.Publisher;
@@ -33,6 +37,7 @@ import org.mixvote.trustee.duty.VerificationDuty;
 import org.mixvote.trustee.pipeline.CascadePipeline;
 import org.mixvote.trustee.prover.SeededProver;
 import org.mixvote.trustee.prover.TrusteeProver;
+import org.mixvote.trustee.schedule.DutyScheduler;
 import org.mixvote.trustee.storage.TrusteeDirectory;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -52,7 +57,7 @@ public final class Trustee implements AutoCloseable {
   private final CheckpointGuard guard;
   private final CascadePipeline pipeline;
   private final ViewFeed views = new ViewFeed();
-  private final DutyRunner runner = new DutyRunner(views, this::handleAlarm);
+  private final DutyScheduler scheduler;
   private final CompletableFuture<Void> termination = new CompletableFuture<>();
   private volatile @Nullable Progress progress;
 
@@ -71,6 +76,7 @@ public final class Trustee implements AutoCloseable {
     this.self = self;
     this.board = board;
     this.directory = directory;
+    this.scheduler = new DutyScheduler(self, views, this::handleAlarm);
     this.guard = new CheckpointGuard(board, directory, views);
     this.pipeline =
         new CascadePipeline(
@@ -89,7 +95,7 @@ public final class Trustee implements AutoCloseable {
       Trustee trustee =
           new Trustee(options, self, options.decorator().board().apply(board), directory);
       TrusteeDirectory.findForkAlarm(options.directory()).ifPresent(trustee::raiseAlarm);
-      trustee.runner.startLoop("views", trustee::followBoard);
+      trustee.scheduler.startLoop("views", trustee::followBoard);
       return trustee;
     } catch (IOException | RuntimeException exception) {
       directory.close();
@@ -102,7 +108,7 @@ public final class Trustee implements AutoCloseable {
       CheckpointComparison.NoteFetcher fetcher, Duration interval) {
     CheckpointComparison comparison =
         new CheckpointComparison(options.manifest(), self, guard, fetcher);
-    runner.startLoop(
+    scheduler.startLoop(
         "checkpoint-comparison",
         () -> {
           Thread.sleep(interval);
@@ -129,7 +135,7 @@ public final class Trustee implements AutoCloseable {
   }
 
   public long getDutyFailureCount() {
-    return runner.getFailureCount();
+    return scheduler.getFailureCount();
   }
 
   /** Returns the local progress without blocking. */
@@ -151,7 +157,7 @@ public final class Trustee implements AutoCloseable {
 
   /** Stops every duty because of {@code cause}; nothing is published afterwards. */
   public void raiseAlarm(Throwable cause) {
-    runner.raiseAlarm(cause);
+    scheduler.raiseAlarm(cause);
   }
 
   /** Returns a future that completes on {@link #close}, or fails with the cause of an alarm. */
@@ -161,7 +167,7 @@ public final class Trustee implements AutoCloseable {
 
   @Override
   public void close() {
-    runner.close();
+    scheduler.close();
     Optional.ofNullable(progress).ifPresent(current -> current.shuffleCache().close());
     try (directory) {
       guard.persistCheckpoint();
@@ -191,7 +197,7 @@ public final class Trustee implements AutoCloseable {
     return new DutyContext(
         self,
         views,
-        new Publisher(board, runner::isStopped),
+        new Publisher(board, scheduler::isStopped),
         options.decorator().prover().apply(prover),
         pipeline,
         directory,
@@ -202,16 +208,22 @@ public final class Trustee implements AutoCloseable {
     ShufflePreparation precomputation = ShufflePreparation.create(context, board);
     ShuffleCache shuffleCache = new ShuffleCache(context, precomputation);
     VerificationDuty verification = new VerificationDuty(context, board);
-    options.additionalDuties().apply(context).forEach(runner::startDuty);
-    runner.startDuty("ceremony", new CeremonyDuty(context));
-    runner.startDuty("precomputation", precomputation);
-    runner.startDuty("preparation", new PreparationDuty(context));
-    runner.startDuty("verification", verification);
-    runner.startDuty("reception", new ReceptionDuty(context, board));
-    runner.startDuty(
-        "early-shuffle", new EarlyShuffleDuty(context, precomputation, shuffleCache, board));
-    runner.startDuty(
+    options
+        .additionalDuties()
+        .apply(context)
+        .forEach((name, duty) -> scheduler.startDuty(name, AWAITED, duty));
+    scheduler.startDuty("ceremony", AWAITED, new CeremonyDuty(context));
+    scheduler.startDuty("precomputation", OWN_STEP, precomputation);
+    scheduler.startDuty("preparation", PREPARATION, new PreparationDuty(context));
+    scheduler.startDuty("verification", VERIFICATION, verification);
+    scheduler.startDuty("reception", VERIFICATION, new ReceptionDuty(context, board));
+    scheduler.startDuty(
+        "early-shuffle",
+        OWN_STEP,
+        new EarlyShuffleDuty(context, precomputation, shuffleCache, board));
+    scheduler.startDuty(
         "shuffle",
+        OWN_STEP,
         new ShuffleDuty(
             context,
             precomputation,
@@ -219,12 +231,13 @@ public final class Trustee implements AutoCloseable {
             options.mayPostReady(),
             options.isLeaseSuspended(),
             options.hasSlowLink()));
-    runner.startPermanentDuty(
-        "blob-recovery", new BlobRecoveryDuty(context, precomputation, board));
-    runner.startDuty("decryption", new DecryptionDuty(context, board));
-    runner.startDuty("aggregate-shares", new AggregateShareDuty(context));
-    runner.startPermanentDuty(
+    scheduler.startPermanentDuty(
+        "blob-recovery", AWAITED, new BlobRecoveryDuty(context, precomputation, board));
+    scheduler.startDuty("decryption", AWAITED, new DecryptionDuty(context, board));
+    scheduler.startDuty("aggregate-shares", AWAITED, new AggregateShareDuty(context));
+    scheduler.startPermanentDuty(
         "checkpoint-persistence",
+        AWAITED,
         _ -> {
           guard.persistCheckpoint();
           Thread.sleep(CHECKPOINT_PERSISTENCE_INTERVAL);

@@ -1,7 +1,5 @@
 package org.mixvote.math.parallel;
 
-import java.util.ArrayList;
-import java.util.List;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.Condition;
 import java.util.concurrent.locks.LockSupport;
@@ -23,9 +21,6 @@ public final class WorkerPool {
     void run(int from, int to);
   }
 
-  /** Longer than most serial sections between the loops of one computation. */
-  private static final long IDLE_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(20);
-
   /**
    * After a foreground task, a worker waits this long for another before it takes a background
    * task. That may last far longer than the gap between two loops of one computation.
@@ -35,25 +30,18 @@ public final class WorkerPool {
   /** Bounds the pause before an idle task, in case another job waits for a lock that it holds. */
   private static final long MAXIMUM_PAUSE_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
 
-  private static final ThreadLocal<Priority> PRIORITY =
-      ThreadLocal.withInitial(() -> Priority.FOREGROUND);
+  private static final ThreadLocal<Supplier<Priority>> PRIORITY =
+      ThreadLocal.withInitial(() -> () -> Priority.FOREGROUND);
   private static final ThreadLocal<Boolean> IS_IN_TASK = ThreadLocal.withInitial(() -> false);
   private static final ThreadLocal<@Nullable Job> CURRENT_JOB = new ThreadLocal<>();
   private static final ReentrantLock LOCK = new ReentrantLock();
   private static final Condition JOB_ADDED = LOCK.newCondition();
   private static final Condition JOB_NESTED_OR_COMPLETED = LOCK.newCondition();
 
-  /** Guarded by {@link #LOCK}, like {@link #workerCount}. Each job has a caller blocked in it. */
-  private static final List<Job> JOBS = new ArrayList<>();
+  /** Guarded by {@link #LOCK}, like {@link #workerCount}. */
+  private static final JobQueue JOBS = new JobQueue(System.nanoTime());
 
   private static int workerCount;
-
-  /**
-   * The incomplete jobs above {@link Priority#IDLE}, and when the last one ended. Guarded likewise.
-   */
-  private static int activeJobCount;
-
-  private static long activityEndNanos = System.nanoTime() - IDLE_DELAY_NANOS;
 
   private static volatile int threadCount = Runtime.getRuntime().availableProcessors();
 
@@ -83,13 +71,18 @@ public final class WorkerPool {
 
   /** Calls {@code action}, whose jobs have {@code priority}. */
   public static <T> T callAtPriority(Priority priority, Supplier<T> action) {
-    Priority outerPriority = PRIORITY.get();
-    PRIORITY.set(priority);
+    Supplier<Priority> outerPriority = PRIORITY.get();
+    PRIORITY.set(() -> priority);
     try {
       return action.get();
     } finally {
       PRIORITY.set(outerPriority);
     }
+  }
+
+  /** Gives the later jobs of the current thread the priority that {@code priority} then returns. */
+  public static void setThreadPriority(Supplier<Priority> priority) {
+    PRIORITY.set(priority);
   }
 
   /** Calls {@code action} with jobs that fail once the current thread is interrupted. */
@@ -142,7 +135,7 @@ public final class WorkerPool {
   }
 
   private static void runJob(int count, IntConsumer action, Runnable callerAction) {
-    Job job = new Job(count, action, PRIORITY.get(), CURRENT_JOB.get());
+    Job job = new Job(count, action, PRIORITY.get().get(), CURRENT_JOB.get());
     addJob(job);
     try {
       callerAction.run();
@@ -171,10 +164,7 @@ public final class WorkerPool {
             .name("math-worker-" + workerIndex)
             .start(() -> runWorker(workerIndex));
       }
-      JOBS.add(job);
-      if (job.getPriority() != Priority.IDLE) {
-        activeJobCount++;
-      }
+      JOBS.addJob(job);
       JOB_ADDED.signalAll();
       if (CURRENT_JOB.get() != null) {
         JOB_NESTED_OR_COMPLETED.signalAll();
@@ -190,12 +180,11 @@ public final class WorkerPool {
   private static @Nullable Job awaitNestedJob(Job job) {
     LOCK.lock();
     try {
-      JOBS.remove(job);
+      JOBS.removeJob(job);
       while (!job.isComplete()) {
-        for (Job other : JOBS) {
-          if (other.hasUnclaimedTask() && other.isNestedIn(job)) {
-            return other;
-          }
+        Job nested = JOBS.findNestedJob(job);
+        if (nested != null) {
+          return nested;
         }
         JOB_NESTED_OR_COMPLETED.awaitUninterruptibly();
       }
@@ -217,10 +206,10 @@ public final class WorkerPool {
 
   /** Returns the priority of {@code job}. */
   private static Priority runTask(Job job) {
-    Priority outerPriority = PRIORITY.get();
+    Supplier<Priority> outerPriority = PRIORITY.get();
     boolean wasInTask = IS_IN_TASK.get();
     Job outerJob = CURRENT_JOB.get();
-    PRIORITY.set(job.getPriority());
+    PRIORITY.set(job::getPriority);
     IS_IN_TASK.set(true);
     CURRENT_JOB.set(job);
     boolean isComplete = job.runNextTask();
@@ -230,10 +219,7 @@ public final class WorkerPool {
     if (isComplete) {
       LOCK.lock();
       try {
-        if (job.getPriority() != Priority.IDLE) {
-          activeJobCount--;
-          activityEndNanos = System.nanoTime();
-        }
+        JOBS.recordCompletion(job, System.nanoTime());
         JOB_NESTED_OR_COMPLETED.signalAll();
       } finally {
         LOCK.unlock();
@@ -246,17 +232,16 @@ public final class WorkerPool {
     while (true) {
       LOCK.lock();
       try {
-        Job job = workerIndex < threadCount - 1 ? findJob() : null;
+        Job job = workerIndex < threadCount - 1 ? JOBS.findJob() : null;
         boolean isReserved = isBackgroundRestricted && workerIndex >= threadCount / 4;
         if (job == null || (isReserved && job.getPriority() != Priority.FOREGROUND)) {
           JOB_ADDED.awaitUninterruptibly();
-        } else if (job.getPriority() != Priority.FOREGROUND
-            && System.nanoTime() - backgroundStartNanos < 0) {
-          var _ = JOB_ADDED.awaitNanos(backgroundStartNanos - System.nanoTime());
-        } else if (job.getPriority() != Priority.IDLE || isIdle()) {
-          return job;
         } else {
-          var _ = JOB_ADDED.awaitNanos(IDLE_DELAY_NANOS);
+          long delayNanos = JOBS.computeDelayNanos(job, backgroundStartNanos, System.nanoTime());
+          if (delayNanos == 0) {
+            return job;
+          }
+          var _ = JOB_ADDED.awaitNanos(delayNanos);
         }
       } catch (InterruptedException _) {
         // Nothing interrupts a worker, and it would only look for a job again.
@@ -266,31 +251,19 @@ public final class WorkerPool {
     }
   }
 
-  /** Returns the oldest job of the highest priority that has work left. */
-  private static @Nullable Job findJob() {
-    Job best = null;
-    for (Job job : JOBS) {
-      if (job.hasUnclaimedTask()
-          && (best == null || job.getPriority().compareTo(best.getPriority()) < 0)) {
-        best = job;
-      }
-    }
-    return best;
-  }
-
   private static void awaitIdleness() {
     long deadlineNanos = System.nanoTime() + MAXIMUM_PAUSE_NANOS;
     while (!isIdle()
         && System.nanoTime() - deadlineNanos < 0
         && !Thread.currentThread().isInterrupted()) {
-      LockSupport.parkNanos(IDLE_DELAY_NANOS);
+      LockSupport.parkNanos(JobQueue.IDLE_DELAY_NANOS);
     }
   }
 
   private static boolean isIdle() {
     LOCK.lock();
     try {
-      return activeJobCount == 0 && System.nanoTime() - activityEndNanos >= IDLE_DELAY_NANOS;
+      return JOBS.isIdle(System.nanoTime());
     } finally {
       LOCK.unlock();
     }

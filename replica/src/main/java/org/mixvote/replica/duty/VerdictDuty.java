@@ -76,9 +76,7 @@ final class VerdictDuty implements Duty {
         context.startStep("review_" + subject.name().toLowerCase(Locale.ROOT), author);
     Optional<VerificationException> defect =
         switch (subject) {
-          case COMMITMENT ->
-              context.callAtLowPriorityUntilClose(
-                  () -> context.pipeline().checkCommitment(snapshot, author));
+          case COMMITMENT -> context.pipeline().checkCommitment(snapshot, author);
           case SHUFFLE -> context.pipeline().checkShuffle(snapshot, author);
         };
     timer.endStep("verify");

@@ -7,7 +7,6 @@ import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
-import java.util.function.Supplier;
 import org.mixvote.crypto.elgamal.ListHandle;
 import org.mixvote.crypto.records.RecordSource;
 import org.mixvote.election.participant.TrusteeId;
@@ -15,7 +14,6 @@ import org.mixvote.election.state.ElectionSnapshot;
 import org.mixvote.election.state.Phase;
 import org.mixvote.election.state.cascade.Cascade;
 import org.mixvote.election.state.cascade.Lease;
-import org.mixvote.math.Parallelism;
 import org.mixvote.tlog.blob.StoredBlob;
 import org.mixvote.transport.Futures;
 import org.mixvote.trustee.board.ViewFeed;
@@ -79,18 +77,6 @@ public record DutyContext(
     return cascade.predictSecondHolder().equals(Optional.of(self));
   }
 
-  /** The cascade waits for a mixer's shuffle but not for its verification, unlike a replica's. */
-  <T> T callAtVerificationPriority(Supplier<T> work) {
-    boolean mayStillShuffle =
-        getNewestSnapshot()
-            .cascade()
-            .filter(
-                cascade ->
-                    cascade.getSealedListHash().isEmpty() && cascade.findShuffle(self).isEmpty())
-            .isPresent();
-    return self.isMixer() && mayStillShuffle ? Parallelism.callAtIdlePriority(work) : work.get();
-  }
-
   AnnouncedShuffle openAnnouncedShuffle(Lease lease) {
     return pipeline.openAnnouncedShuffle(getNewestSnapshot(), lease);
   }
@@ -98,13 +84,6 @@ public record DutyContext(
   /** Starts timing a step that concerns an entry of {@code subject}. */
   public StepTimer startStep(String step, TrusteeId subject) {
     return new StepTimer(step, self, subject);
-  }
-
-  /** Runs {@code work}; until polls close, it yields the worker threads to ballot verification. */
-  public <T> T callAtLowPriorityUntilClose(Supplier<T> work) {
-    return getNewestSnapshot().schedule().hasClosed()
-        ? work.get()
-        : Parallelism.callAtLowPriority(work);
   }
 
   /** Stores {@code records} at a quorum of replicas, and waits for their acknowledgements. */

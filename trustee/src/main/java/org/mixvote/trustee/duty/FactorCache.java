@@ -37,9 +37,7 @@ final class FactorCache {
   private ShuffleFactors computeFactors(Point electionKey, int generation) {
     discardFactors();
     StepTimer timer = context.startStep("precompute_factors", context.self());
-    ShuffleFactors factors =
-        context.callAtLowPriorityUntilClose(
-            () -> context.prover().precomputeFactors(electionKey, generation));
+    ShuffleFactors factors = context.prover().precomputeFactors(electionKey, generation);
     cachedFactors = factors;
     timer.endStep("compute");
     return factors;

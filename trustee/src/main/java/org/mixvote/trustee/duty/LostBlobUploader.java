@@ -56,7 +56,7 @@ public final class LostBlobUploader {
     LOGGER.warn(
         "the replicas lack the logged blobs {}, so they are computed again",
         lostBlobs.stream().map(BlobReference::id).toList());
-    for (RecordSource records : context.callAtLowPriorityUntilClose(computation)) {
+    for (RecordSource records : computation.get()) {
       Blob blob = BlobRecords.toBlob(records);
       if (lostBlobs.contains(blob.getReference())) {
         try (Upload upload = new Upload(context, blob)) {

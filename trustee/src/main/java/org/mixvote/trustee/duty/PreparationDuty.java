@@ -9,7 +9,6 @@ import org.mixvote.election.state.ElectionSnapshot;
 import org.mixvote.election.state.Phase;
 import org.mixvote.election.state.cascade.Cascade;
 import org.mixvote.election.state.cascade.Lease;
-import org.mixvote.math.Parallelism;
 
 /** Loads what the next step's verification needs, during the step before it. */
 public final class PreparationDuty implements Duty {
@@ -52,8 +51,7 @@ public final class PreparationDuty implements Duty {
 
   private void prepareVerification(ElectionSnapshot snapshot, TrusteeId holder) {
     StepTimer timer = context.startStep("prepare_verification", holder);
-    // The pending verdict has priority.
-    Parallelism.runAtLowPriority(() -> context.pipeline().prepareShuffle(snapshot, holder));
+    context.pipeline().prepareShuffle(snapshot, holder);
     preparedHolders.add(holder);
     timer.endStep("shrink_commitment");
   }

@@ -42,8 +42,7 @@ public final class ReceptionDuty implements Duty {
     // A mixer that is next reads the list in its prover, and verifies later.
     if (output.isPresent() && !context.isNextMixer()) {
       StepTimer timer = context.startStep("receive_output", lease.holder());
-      context.callAtVerificationPriority(
-          () -> context.openAnnouncedShuffle(lease).decodeOutput(output.get()));
+      context.openAnnouncedShuffle(lease).decodeOutput(output.get());
       timer.endStep("decode");
     }
   }

@@ -143,8 +143,7 @@ final class TereliusWikstromPreparation implements ShufflePreparation {
 
   private CommitmentMessage uploadCommitment() throws IOException, InterruptedException {
     StepTimer timer = context.startStep("commit", context.self());
-    ProvenCommitment proven =
-        context.callAtLowPriorityUntilClose(context.prover()::proveCommitment);
+    ProvenCommitment proven = context.prover().proveCommitment();
     timer.endPhase("prove");
     try (Upload commitment = new Upload(context, proven.commitment());
         Upload proofRecords = new Upload(context, proven.proofRecords())) {

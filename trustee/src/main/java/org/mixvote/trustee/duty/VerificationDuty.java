@@ -54,7 +54,7 @@ public final class VerificationDuty implements Duty {
       }
       current = context.getNewestSnapshot();
     }
-    verifyDueShuffles(current);
+    context.pipeline().verifyDueShuffles(current);
     Optional<Lease> lease = current.cascade().flatMap(Cascade::getLease);
     if (current.manifest().getShuffleScheme().hasCommitments()
         && lease.isPresent()
@@ -98,19 +98,9 @@ public final class VerificationDuty implements Duty {
         && !snapshot.manifest().getShuffleScheme().hasCommitments();
   }
 
-  private void verifyDueShuffles(ElectionSnapshot snapshot) {
-    context.callAtVerificationPriority(
-        () -> {
-          context.pipeline().verifyDueShuffles(snapshot);
-          return snapshot;
-        });
-  }
-
   private Optional<VerificationException> checkOrDeferShuffle(
       ElectionSnapshot snapshot, TrusteeId author) {
-    StepStatus status =
-        context.callAtVerificationPriority(
-            () -> context.pipeline().verifyOrDeferShuffles(snapshot, author));
+    StepStatus status = context.pipeline().verifyOrDeferShuffles(snapshot, author);
     return status == StepStatus.CHECKED
         ? context.pipeline().checkShuffle(snapshot, author)
         : Optional.empty();
@@ -129,9 +119,7 @@ public final class VerificationDuty implements Duty {
   /** Returns the defect of a decided commitment, or throws if the decision contradicts it. */
   private Optional<VerificationException> verifyCommitmentDecision(
       ElectionSnapshot snapshot, TrusteeId author) {
-    Optional<VerificationException> defect =
-        context.callAtLowPriorityUntilClose(
-            () -> context.pipeline().checkCommitment(snapshot, author));
+    Optional<VerificationException> defect = context.pipeline().checkCommitment(snapshot, author);
     new ReviewFinding(snapshot.findCommitment(author).orElseThrow(), defect).requireAgreement();
     return defect;
   }

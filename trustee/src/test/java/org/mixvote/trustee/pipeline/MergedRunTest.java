@@ -241,19 +241,6 @@ class MergedRunTest extends RunFixture {
         .containsExactly(getProof(reviews.getLast()));
   }
 
-  private List<Review<ShuffleMessage>> acceptShuffles(int count) {
-    List<Review<ShuffleMessage>> reviews = new ArrayList<>();
-    while (reviews.size() < count) {
-      reviews.add(postValidShuffle());
-      driver.decideReview(reviews.getLast(), true);
-    }
-    return reviews;
-  }
-
-  private StepStatus processShuffle(CascadePipeline pipeline, Review<ShuffleMessage> review) {
-    return pipeline.verifyOrDeferShuffles(driver.getSnapshot(), review.getAuthor());
-  }
-
   private Optional<String> findFailedCheck(
       CascadePipeline pipeline, Review<ShuffleMessage> review) {
     return pipeline

@@ -1,6 +1,7 @@
 package org.mixvote.trustee.pipeline;
 
 import java.io.IOException;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
@@ -61,6 +62,19 @@ class RunFixture {
 
   Review<ShuffleMessage> postValidShuffle() {
     return postShuffle(UnaryOperator.identity());
+  }
+
+  List<Review<ShuffleMessage>> acceptShuffles(int count) {
+    List<Review<ShuffleMessage>> reviews = new ArrayList<>();
+    while (reviews.size() < count) {
+      reviews.add(postValidShuffle());
+      driver.decideReview(reviews.getLast(), true);
+    }
+    return reviews;
+  }
+
+  StepStatus processShuffle(CascadePipeline pipeline, Review<ShuffleMessage> review) {
+    return pipeline.verifyOrDeferShuffles(driver.getSnapshot(), review.getAuthor());
   }
 
   StoredBlob fillBlob(StoredBlob original, int value) {

@@ -1,4 +1,4 @@
-package org.mixvote.trustee.duty;
+package org.mixvote.trustee.schedule;
 
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -8,14 +8,22 @@ import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import org.mixvote.common.VerificationException;
+import org.mixvote.election.participant.TrusteeId;
 import org.mixvote.election.state.ElectionSnapshot;
+import org.mixvote.math.Parallelism;
+import org.mixvote.math.parallel.Priority;
 import org.mixvote.trustee.board.ViewFeed;
+import org.mixvote.trustee.duty.Duty;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Runs tasks on their own threads, retries their local failures, and stops all on an alarm. */
-public final class DutyRunner implements AutoCloseable {
-  private static final Logger LOGGER = LoggerFactory.getLogger(DutyRunner.class);
+/**
+ * Runs a trustee's duties, retries their local failures, and stops all on an alarm. Each duty has a
+ * thread, because other parties can make it wait. The duties share only the cores, which {@link
+ * PriorityPolicy} assigns anew before each parallel loop.
+ */
+public final class DutyScheduler implements AutoCloseable {
+  private static final Logger LOGGER = LoggerFactory.getLogger(DutyScheduler.class);
   private static final long INITIAL_RETRY_DELAY_MS = 100;
   private static final long MAXIMUM_RETRY_DELAY_MS = 3_000;
   private static final Duration SHUTDOWN_TIMEOUT = Duration.ofSeconds(5);
@@ -26,22 +34,37 @@ public final class DutyRunner implements AutoCloseable {
     void run() throws IOException, InterruptedException;
   }
 
+  /** Waits before a retry. */
+  @FunctionalInterface
+  interface Sleeper {
+    void sleep(long delayMs) throws InterruptedException;
+  }
+
+  private final PriorityPolicy policy;
+  private final Sleeper sleeper;
   private final ViewFeed views;
   private final Consumer<Throwable> alarmHandler;
   private final List<Thread> threads = new CopyOnWriteArrayList<>();
   private final AtomicLong failureCount = new AtomicLong();
   private volatile boolean isStopped;
 
-  /** Creates a runner that calls {@code alarmHandler} at most once, with the cause. */
-  public DutyRunner(ViewFeed views, Consumer<Throwable> alarmHandler) {
+  /** Creates a scheduler that calls {@code alarmHandler} at most once, with the cause. */
+  public DutyScheduler(TrusteeId self, ViewFeed views, Consumer<Throwable> alarmHandler) {
+    this(self, views, alarmHandler, Thread::sleep);
+  }
+
+  DutyScheduler(TrusteeId self, ViewFeed views, Consumer<Throwable> alarmHandler, Sleeper sleeper) {
+    this.policy = new PriorityPolicy(self);
+    this.sleeper = sleeper;
     this.views = views;
     this.alarmHandler = alarmHandler;
   }
 
   /** Calls {@code duty} with each newest snapshot, until the election is cancelled. */
-  public void startDuty(String name, Duty duty) {
+  public void startDuty(String name, WorkClass workClass, Duty duty) {
     startPermanentDuty(
         name,
+        workClass,
         snapshot -> {
           if (!snapshot.isCancelled()) {
             duty.handleSnapshot(snapshot);
@@ -50,20 +73,21 @@ public final class DutyRunner implements AutoCloseable {
   }
 
   /** Calls {@code duty} with each newest snapshot, also after a cancellation. */
-  public void startPermanentDuty(String name, Duty duty) {
+  public void startPermanentDuty(String name, WorkClass workClass, Duty duty) {
     AtomicLong handledLogSize = new AtomicLong();
     startLoop(
         name,
         () -> {
           ElectionSnapshot snapshot = views.awaitView(handledLogSize.get()).snapshot();
           if (!isStopped) {
+            Parallelism.setThreadPriority(() -> getPriority(workClass));
             duty.handleSnapshot(snapshot);
             handledLogSize.set(snapshot.logSize());
           }
         });
   }
 
-  /** Repeats {@code task} until this runner stops. */
+  /** Repeats {@code task} until this scheduler stops. */
   public synchronized void startLoop(String name, Task task) {
     if (!isStopped) {
       threads.add(
@@ -71,7 +95,7 @@ public final class DutyRunner implements AutoCloseable {
     }
   }
 
-  /** Stops every task and reports {@code cause}, unless this runner has stopped already. */
+  /** Stops every task and reports {@code cause}, unless this scheduler has stopped already. */
   public void raiseAlarm(Throwable cause) {
     if (stopThreads()) {
       alarmHandler.accept(cause);
@@ -103,6 +127,10 @@ public final class DutyRunner implements AutoCloseable {
     }
   }
 
+  private Priority getPriority(WorkClass workClass) {
+    return policy.getPriority(workClass, views.findNewestView().orElseThrow().snapshot());
+  }
+
   private synchronized boolean stopThreads() {
     if (isStopped) {
       return false;
@@ -124,7 +152,7 @@ public final class DutyRunner implements AutoCloseable {
           retryDelayMs = INITIAL_RETRY_DELAY_MS;
         } else if (!isStopped) {
           failureCount.incrementAndGet();
-          Thread.sleep(retryDelayMs);
+          sleeper.sleep(retryDelayMs);
           retryDelayMs = Math.min(2 * retryDelayMs, MAXIMUM_RETRY_DELAY_MS);
         }
       }
