@@ -2,14 +2,7 @@ package org.mixvote.benchmarks;
 
 import static org.mixvote.benchmarks.ArithmeticBenchmark.drawScalars;
 
-import com.sun.management.OperatingSystemMXBean;
-import java.lang.management.ManagementFactory;
-import java.util.ArrayList;
-import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Locale;
-import java.util.Map;
-import java.util.function.Supplier;
 import org.mixvote.common.Hash;
 import org.mixvote.crypto.elgamal.CiphertextList;
 import org.mixvote.crypto.records.PointCache;
@@ -40,7 +33,7 @@ public final class StepBenchmark {
   /** The cost of a share is linear, so a prefix of the list is enough. */
   private static final int MAXIMUM_SHARE_SIZE = 1 << 18;
 
-  private final Map<String, List<Double>> microsecondsByPhase = new LinkedHashMap<>();
+  private final PhaseSamples samples = new PhaseSamples();
   private final Scalar secretKey = drawScalars(1, 256).get(0);
   private final Point electionKey = Point.multiplyGenerator(secretKey);
   private final ShuffleSession session;
@@ -75,19 +68,18 @@ public final class StepBenchmark {
     System.out.println("vector kernels: " + Parallelism.warmUpVectorKernels());
     StepBenchmark benchmark = new StepBenchmark(Integer.parseInt(arguments[0]));
     Parallelism.setThreadCount(Integer.parseInt(arguments[2]));
-    System.out.println("microseconds a ballot:");
     for (int round = 0; round < Integer.parseInt(arguments[1]); round++) {
       benchmark.measureStep();
       benchmark.measureShare();
     }
-    benchmark.microsecondsByPhase.forEach(StepBenchmark::printPhase);
+    benchmark.samples.printSamples();
   }
 
   private void measureStep() {
     ShuffleVerifier statement =
-        measurePhase("statement", input.size(), () -> decodeStatement(input, shuffle));
+        samples.measurePhase("statement", input.size(), () -> decodeStatement(input, shuffle));
     DeferredSums sums =
-        measurePhase(
+        samples.measurePhase(
             "sums", input.size(), () -> deferStep(input, shuffle, statement, inheritedSums));
     if (!sums.checkSums(session, statement.getOutput())) {
       throw new IllegalStateException("the merged equations of two valid shuffles fail");
@@ -96,7 +88,7 @@ public final class StepBenchmark {
 
   private void measureShare() {
     PointArray points = input.first().slice(0, Math.min(input.size(), MAXIMUM_SHARE_SIZE));
-    PointArray share = measurePhase("share", points.size(), () -> points.multiply(secretKey));
+    PointArray share = samples.measurePhase("share", points.size(), () -> points.multiply(secretKey));
     ScalarArray weights = drawScalars(points.size(), 128);
     List<Point> sums = MultiScalarMultiplication.computeAll(List.of(points, share), weights);
     if (!sums.getFirst().multiply(secretKey).equals(sums.getLast())) {
@@ -118,31 +110,6 @@ public final class StepBenchmark {
         step.proof(),
         BatchedInput.compute(session, statement.computeSeed(), u, list, deferred, () -> false),
         new ReplySums(session, statement.getOutput(), step.reply(), deferred));
-  }
-
-  private <T> T measurePhase(String phase, int ballotCount, Supplier<T> action) {
-    OperatingSystemMXBean system = ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class);
-    long startCpuNanos = system.getProcessCpuTime();
-    long startNanos = System.nanoTime();
-    T result = action.get();
-    recordSample(phase + " CPU", (system.getProcessCpuTime() - startCpuNanos) / 1e3 / ballotCount);
-    recordSample(phase + " wall", (System.nanoTime() - startNanos) / 1e3 / ballotCount);
-    return result;
-  }
-
-  private void recordSample(String phase, double microseconds) {
-    microsecondsByPhase.computeIfAbsent(phase, _ -> new ArrayList<>()).add(microseconds);
-  }
-
-  private static void printPhase(String phase, List<Double> samples) {
-    List<Double> sorted = samples.stream().sorted().toList();
-    System.out.printf(
-        Locale.ROOT,
-        "%s %.2f (%.2f-%.2f)%n",
-        phase,
-        sorted.get(sorted.size() / 2),
-        sorted.getFirst(),
-        sorted.getLast());
   }
 
   private static ProvenShuffle encodeShuffle(ProvenShuffle step) {

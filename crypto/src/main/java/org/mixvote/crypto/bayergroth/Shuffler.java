@@ -136,10 +136,14 @@ public final class Shuffler {
     return new BlockSums(parameters, masks.c, output);
   }
 
-  RecordSource prove(Hash outputId, Masks masks, BlockSums blockSums) {
+  void requireComplete() {
     if (!isComplete) {
       throw new IllegalStateException("the input has not been shuffled");
     }
+  }
+
+  RecordSource prove(Hash outputId, Masks masks, BlockSums blockSums) {
+    requireComplete();
     StepStatement statement = new StepStatement(parameters, author, inputId, outputId);
     return ArgumentProver.prove(
         statement, witness, witness::computeExponents, masks, output, blockSums);

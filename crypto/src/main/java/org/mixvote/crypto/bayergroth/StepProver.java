@@ -40,6 +40,12 @@ public final class StepProver {
     Parallelism.runInterruptibly(masks::commitAll);
   }
 
+  /** Like {@link #commitMasks}, for the masked sums of the output, which must be complete. */
+  public void sumBlocks() {
+    shuffler.requireComplete();
+    Parallelism.runInterruptibly(blockSums::finish);
+  }
+
   /** Like {@link Shuffler#shuffle}, but idle cores work on the proof until {@link #prove}. */
   public ListHandle shuffle(ListHandle input) {
     try {
