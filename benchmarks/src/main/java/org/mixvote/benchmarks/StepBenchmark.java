@@ -88,7 +88,8 @@ public final class StepBenchmark {
 
   private void measureShare() {
     PointArray points = input.first().slice(0, Math.min(input.size(), MAXIMUM_SHARE_SIZE));
-    PointArray share = samples.measurePhase("share", points.size(), () -> points.multiply(secretKey));
+    PointArray share =
+        samples.measurePhase("share", points.size(), () -> points.multiply(secretKey));
     ScalarArray weights = drawScalars(points.size(), 128);
     List<Point> sums = MultiScalarMultiplication.computeAll(List.of(points, share), weights);
     if (!sums.getFirst().multiply(secretKey).equals(sums.getLast())) {

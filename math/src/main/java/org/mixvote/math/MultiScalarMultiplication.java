@@ -2,10 +2,13 @@ package org.mixvote.math;
 
 import java.util.Arrays;
 import java.util.List;
+import java.util.Objects;
 import java.util.function.BooleanSupplier;
+import java.util.function.IntUnaryOperator;
 import java.util.stream.IntStream;
 import org.mixvote.math.curve.JacobianPoint;
 import org.mixvote.math.multiplication.Pippenger;
+import org.mixvote.math.multiplication.PointSource;
 import org.mixvote.math.parallel.WorkerPool;
 
 /**
@@ -38,9 +41,31 @@ public final class MultiScalarMultiplication {
   public static List<Point> computeAll(
       List<PointArray> pointArrays, ScalarArray scalars, BooleanSupplier isCancelled) {
     pointArrays.forEach(points -> scalars.requireSize("points", points.size()));
-    if (scalars.size() < MINIMUM_BUCKET_METHOD_SIZE) {
-      return pointArrays.stream().map(points -> computeSmallSum(points, scalars)).toList();
+    return sumTerms(pointArrays, term -> term, scalars, isCancelled);
+  }
+
+  /** Returns each array's sum of {@code scalars[i] * points[indexes[i]]}, and copies no point. */
+  public static List<Point> computeGathered(
+      List<PointArray> pointArrays, int[] indexes, ScalarArray scalars) {
+    scalars.requireSize("indexes", indexes.length);
+    int pointCount = pointArrays.stream().mapToInt(PointArray::size).min().orElse(0);
+    for (int index : indexes) {
+      Objects.checkIndex(index, pointCount);
     }
+    return sumTerms(pointArrays, term -> indexes[term], scalars, () -> false);
+  }
+
+  private static List<Point> sumTerms(
+      List<PointArray> pointArrays,
+      IntUnaryOperator pointIndexes,
+      ScalarArray scalars,
+      BooleanSupplier isCancelled) {
+    if (scalars.size() < MINIMUM_BUCKET_METHOD_SIZE) {
+      return pointArrays.stream()
+          .map(points -> computeSmallSum(points, pointIndexes, scalars))
+          .toList();
+    }
+    List<PointSource> sources = pointArrays.stream().map(PointArray::toSource).toList();
     JacobianPoint[] totals = new JacobianPoint[pointArrays.size()];
     Arrays.fill(totals, JacobianPoint.IDENTITY);
     WorkerPool.forEachBlock(
@@ -48,12 +73,12 @@ public final class MultiScalarMultiplication {
         MAXIMUM_CHUNK_SIZE,
         (from, to) -> {
           JacobianPoint[] sums =
-              new Pippenger(scalars.words, scalars.firstIndex + from, to - from)
-                  .computeSums(
-                      pointArrays.stream()
-                          .map(points -> points.slice(from, to).toSource())
-                          .toList(),
-                      isCancelled);
+              new Pippenger(
+                      scalars.words,
+                      scalars.firstIndex + from,
+                      to - from,
+                      term -> pointIndexes.applyAsInt(from + term))
+                  .computeSums(sources, isCancelled);
           synchronized (totals) {
             Arrays.setAll(totals, index -> totals[index].add(sums[index]));
           }
@@ -61,9 +86,10 @@ public final class MultiScalarMultiplication {
     return Arrays.stream(totals).map(Point::fromJacobian).toList();
   }
 
-  private static Point computeSmallSum(PointArray points, ScalarArray scalars) {
+  private static Point computeSmallSum(
+      PointArray points, IntUnaryOperator pointIndexes, ScalarArray scalars) {
     return Point.sumProductsVariableTime(
         IntStream.range(0, scalars.size()).mapToObj(scalars::get).toList(),
-        IntStream.range(0, points.size()).mapToObj(points::get).toList());
+        IntStream.range(0, scalars.size()).map(pointIndexes).mapToObj(points::get).toList());
   }
 }

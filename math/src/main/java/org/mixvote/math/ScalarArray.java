@@ -67,6 +67,32 @@ public final class ScalarArray extends PackedArray<ScalarArray> {
     return powers;
   }
 
+  /**
+   * Returns {@code base^exponents[i]}, for exponents from 0 to {@code exponents.length - 1}. Memory
+   * addresses depend on the exponents.
+   */
+  public static ScalarArray ofPowers(Scalar base, int[] exponents) {
+    int lowCount = (int) Math.sqrt(exponents.length) + 1;
+    ScalarArray lowPowers = ofPowers(base, lowCount + 1);
+    ScalarArray highPowers = ofPowers(lowPowers.get(lowCount), lowCount);
+    ScalarArray powers = allocate(exponents.length);
+    WorkerPool.forEachBlock(
+        exponents.length,
+        MINIMUM_RANGE_SIZE,
+        (from, to) -> {
+          int[] lowIndexes = new int[to - from];
+          int[] highIndexes = new int[to - from];
+          for (int index = from; index < to; index++) {
+            highIndexes[index - from] = exponents[index] / lowCount;
+            lowIndexes[index - from] = exponents[index] % lowCount;
+          }
+          powers
+              .slice(from, to)
+              .setProducts(lowPowers.gather(lowIndexes), highPowers.gather(highIndexes));
+        });
+    return powers;
+  }
+
   /** Returns the sum of {@code coefficients[k] * arrays[k]}. Shorter arrays end with zeros. */
   public static ScalarArray combine(List<Scalar> coefficients, List<ScalarArray> arrays) {
     if (arrays.size() != coefficients.size()) {
@@ -145,7 +171,9 @@ public final class ScalarArray extends PackedArray<ScalarArray> {
 
   public ScalarArray multiply(ScalarArray other) {
     requireSize("other", other.size());
-    return computeArray((range, result) -> range.multiplyElements(this, other, result));
+    ScalarArray products = allocate(size());
+    products.setProducts(this, other);
+    return products;
   }
 
   public ScalarArray multiply(Scalar factor) {
@@ -162,6 +190,17 @@ public final class ScalarArray extends PackedArray<ScalarArray> {
   public void addScaledInPlace(Scalar factor, ScalarArray other) {
     requireSize("other", other.size());
     forEachRange((from, to) -> new ScalarArithmetic(from, to).addScaled(this, factor, other, this));
+  }
+
+  /** Sets this array to {@code left[i] * right[i]}. It may be an operand, or else overlap none. */
+  public void setProducts(ScalarArray left, ScalarArray right) {
+    requireSize("left", left.size());
+    requireSize("right", right.size());
+    forEachRange((from, to) -> new ScalarArithmetic(from, to).multiplyElements(left, right, this));
+  }
+
+  public void multiplyInPlace(Scalar factor) {
+    forEachRange((from, to) -> new ScalarArithmetic(from, to).addScaled(null, factor, this, this));
   }
 
   public List<Scalar> toList() {

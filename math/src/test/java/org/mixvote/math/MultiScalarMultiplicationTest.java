@@ -52,6 +52,30 @@ class MultiScalarMultiplicationTest {
     assertSums(generateValues(5000, _ -> scalar));
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {0, 7, 8, 3000})
+  void gatheredSumEqualsTheSumOverACopy(int size) {
+    PointArray points = Oracle.toPoints(drawSmallValues(random, 50, 200)).slice(10, 40);
+    int[] indexes = random.ints(size, 0, points.size()).toArray();
+    ScalarArray scalars = Oracle.toScalars(drawValues(random, size, 256));
+
+    assertThat(MultiScalarMultiplication.computeGathered(List.of(points), indexes, scalars))
+        .containsExactly(MultiScalarMultiplication.compute(points.gather(indexes), scalars));
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {-1, 30})
+  void gatheredSumRejectsAnIndexOutsideTheView(int index) {
+    List<PointArray> views = List.of(PointArray.allocate(50).slice(10, 40));
+    int[] indexes = new int[20];
+    indexes[19] = index;
+
+    assertThatThrownBy(
+            () ->
+                MultiScalarMultiplication.computeGathered(views, indexes, ScalarArray.allocate(20)))
+        .isInstanceOf(IndexOutOfBoundsException.class);
+  }
+
   @Test
   void listsOfSeveralChunksMatch() {
     int size = (1 << 22) + 3;

@@ -7,12 +7,15 @@ import static org.mixvote.math.Oracle.ORDER;
 import java.math.BigInteger;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collections;
 import java.util.List;
 import java.util.Random;
 import java.util.function.IntFunction;
+import java.util.stream.Stream;
 import org.bouncycastle.util.BigIntegers;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.mixvote.common.MalformedDataException;
 
@@ -52,6 +55,12 @@ class ScalarArrayTest extends MultiThreadedTestBase {
     ScalarArray shorter = ScalarArray.ofIntegers(integers, 1, integers.length);
 
     assertValues(powers, size, expected::get);
+    int[] exponents = random.ints(size, 0, size).toArray();
+    exponents[0] = size - 1;
+    assertValues(
+        ScalarArray.ofPowers(Scalar.fromBigInteger(base), exponents),
+        size,
+        i -> expected.get(exponents[i]));
     assertValues(
         ScalarArray.combine(List.of(Scalar.of(-3), Scalar.ONE), List.of(shorter, powers)),
         size,
@@ -59,25 +68,24 @@ class ScalarArrayTest extends MultiThreadedTestBase {
   }
 
   @ParameterizedTest
-  @ValueSource(ints = {1, 33, 2500})
-  void diagonalSumsMatchInnerProducts(int size) {
-    List<ScalarArray> rows = new ArrayList<>();
-    for (int row = 0; row < 7; row++) {
-      rows.add(Oracle.toScalars(Oracle.drawValues(random, size, 256)));
-    }
-    List<ScalarArray> left = rows.subList(0, 3);
-    List<ScalarArray> right = rows.subList(3, 6);
-    ScalarArray weights = rows.getLast();
-    ScalarArray expected = ScalarArray.allocate(5);
-    for (int i = 0; i < 3; i++) {
-      for (int j = 0; j < 3; j++) {
-        Scalar term = left.get(i).multiply(weights).innerProduct(right.get(j));
-        expected.set(2 + i - j, expected.get(2 + i - j).add(term));
+  @CsvSource({"3,1", "3,33", "3,2500", "1,35", "5,35", "6,35", "7,2500", "12,35", "65,35"})
+  void diagonalSumsMatchInnerProducts(int rowCount, int size) {
+    List<ScalarArray> rows =
+        Stream.generate(() -> Oracle.toScalars(Oracle.drawValues(random, size, 256)))
+            .limit(2L * rowCount + 1)
+            .toList();
+    List<ScalarArray> left = rows.subList(0, rowCount);
+    List<ScalarArray> right = rows.subList(rowCount, 2 * rowCount);
+    List<Scalar> expected = new ArrayList<>(Collections.nCopies(2 * rowCount - 1, Scalar.ZERO));
+    for (int i = 0; i < rowCount; i++) {
+      for (int j = 0; j < rowCount; j++) {
+        int k = rowCount - 1 + i - j;
+        Scalar product = left.get(i).multiply(right.get(j)).innerProduct(rows.getLast());
+        expected.set(k, expected.get(k).add(product));
       }
     }
 
-    assertThat(DiagonalSums.computeSums(left, right, weights).toList())
-        .isEqualTo(expected.toList());
+    assertThat(DiagonalSums.computeSums(left, right, rows.getLast()).toList()).isEqualTo(expected);
   }
 
   @ParameterizedTest

@@ -2,7 +2,6 @@ package org.mixvote.crypto.bayergroth;
 
 import java.util.List;
 import java.util.function.Function;
-import org.mixvote.crypto.elgamal.ListHandle;
 import org.mixvote.crypto.records.RecordSource;
 import org.mixvote.math.Parallelism;
 import org.mixvote.math.Scalar;
@@ -18,11 +17,10 @@ final class ArgumentProver {
       Witness witness,
       Function<Scalar, ScalarArray> exponentFunction,
       Masks masks,
-      ListHandle output,
+      PermutedList output,
       BlockSums blockSums) {
     CascadeParameters parameters = statement.parameters();
     int m = parameters.dimensions().getRowCount();
-    int n = parameters.dimensions().getColumnCount();
     ProofWriter writer = new ProofWriter(statement);
     ProverContext context =
         new ProverContext(parameters, masks, masks.deriveNonceSeed(statement), writer);
@@ -35,19 +33,31 @@ final class ArgumentProver {
     writer.writePoints(context.getKey().commitRows(rows, rB));
 
     Scalar y = writer.deriveChallenge("y");
-    ScalarArray offsets = ScalarArray.filled(n, writer.deriveChallenge("z").negate());
+    Scalar z = writer.deriveChallenge("z");
     new ProductProver(context)
         .prove(
-            Parallelism.mapIndexes(
-                m,
-                k ->
-                    ScalarArray.combine(
-                        List.of(y, Scalar.ONE, Scalar.ONE),
-                        List.of(witness.getIndexRow(k, n), rows.get(k), offsets))),
+            computeFactorRows(witness, rows, y, z),
             ScalarArray.of(rB).addScaled(y, ScalarArray.of(masks.rA)).toList());
 
     Scalar rho = b.innerProduct(witness.factors()).negate();
     new MultiExponentiationProver(context, output, b, ScalarArray.of(rB), rho).prove(blockSums);
     return writer.toRecords();
+  }
+
+  /** Returns the rows of {@code D = y·a + b - z}. */
+  private static List<ScalarArray> computeFactorRows(
+      Witness witness, List<ScalarArray> exponentRows, Scalar y, Scalar z) {
+    int m = exponentRows.size();
+    int n = exponentRows.getFirst().size();
+    ScalarArray offsets = ScalarArray.filled(n, z.negate());
+    List<ScalarArray> rows = Vectors.splitRows(ScalarArray.allocate(m * n), m);
+    Parallelism.forEachIndex(
+        m,
+        k -> {
+          rows.get(k).copyFrom(offsets);
+          rows.get(k).addScaledInPlace(y, witness.getIndexRow(k, n));
+          rows.get(k).addScaledInPlace(Scalar.ONE, exponentRows.get(k));
+        });
+    return rows;
   }
 }

@@ -1,8 +1,6 @@
 package org.mixvote.crypto.bayergroth;
 
-import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -11,6 +9,7 @@ import org.mixvote.crypto.elgamal.Ciphertext;
 import org.mixvote.crypto.elgamal.ListHandle.Component;
 import org.mixvote.crypto.records.IndexRange;
 import org.mixvote.math.MultiScalarMultiplication;
+import org.mixvote.math.Parallelism;
 import org.mixvote.math.Point;
 import org.mixvote.math.ScalarArray;
 
@@ -19,14 +18,14 @@ import org.mixvote.math.ScalarArray;
  * cores compute them while the input still arrives.
  */
 final class BlockSums {
-  private record Part(Component component, IndexRange segment) {}
+  /** The ciphertexts of a segment of the input order that go to one block of the output. */
+  private record Part(Component component, IndexRange segment, int block) {}
 
   private final CascadeParameters parameters;
   private final ScalarArray c;
   private final PermutedList output;
 
-  /** The sum for each block. */
-  private final Map<Part, List<Point>> sumsByPart = new ConcurrentHashMap<>();
+  private final Map<Part, Point> sumsByPart = new ConcurrentHashMap<>();
 
   BlockSums(CascadeParameters parameters, ScalarArray c, PermutedList output) {
     this.parameters = parameters;
@@ -36,67 +35,73 @@ final class BlockSums {
 
   /** Computes what is missing, and returns the sum for each block. */
   List<Ciphertext> finish() {
-    int blockCount = parameters.dimensions().getBlockCount();
-    List<Ciphertext> sums = new ArrayList<>(Collections.nCopies(blockCount, Ciphertext.IDENTITY));
-    for (IndexRange segment : parameters.splitList()) {
-      List<Component> missing =
-          Arrays.stream(Component.values())
-              .filter(component -> !sumsByPart.containsKey(new Part(component, segment)))
-              .toList();
-      if (!missing.isEmpty()) {
-        sumSegment(missing, segment);
-      }
-      List<Point> first = getSums(Component.FIRST, segment);
-      List<Point> second = getSums(Component.SECOND, segment);
-      for (int block = 0; block < blockCount; block++) {
-        sums.set(block, sums.get(block).add(new Ciphertext(first.get(block), second.get(block))));
-      }
-    }
-    return sums;
+    List<IndexRange> segments = parameters.splitList();
+    return Parallelism.mapIndexes(
+        parameters.dimensions().getBlockCount(),
+        block -> {
+          Ciphertext sum = Ciphertext.IDENTITY;
+          for (IndexRange segment : segments) {
+            sumMissingParts(List.of(Component.values()), segment, block);
+            sum =
+                sum.add(
+                    new Ciphertext(
+                        getSum(new Part(Component.FIRST, segment, block)),
+                        getSum(new Part(Component.SECOND, segment, block))));
+          }
+          return sum;
+        });
   }
 
-  private List<Point> getSums(Component component, IndexRange segment) {
-    return Objects.requireNonNull(sumsByPart.get(new Part(component, segment)));
-  }
-
-  /** Sums a segment of the input order, whose {@code components} must be re-encrypted. */
-  void sumSegment(List<Component> components, IndexRange segment) {
+  /** Sums a segment of the input order, whose {@code component} must be re-encrypted. */
+  void sumSegment(Component component, IndexRange segment) {
     // In sequence: a worker that took a whole block would be lost to the shuffle for too long.
-    List<List<Point>> sums =
-        Arrays.stream(groupByBlock(segment))
-            .map(offsets -> sumBlock(components, segment, offsets))
-            .toList();
-    for (Component component : components) {
-      int index = components.indexOf(component);
-      sumsByPart.put(
-          new Part(component, segment), sums.stream().map(block -> block.get(index)).toList());
+    for (int block = 0; block < parameters.dimensions().getBlockCount(); block++) {
+      sumMissingParts(List.of(component), segment, block);
     }
   }
 
-  private List<Point> sumBlock(List<Component> components, IndexRange segment, int[] offsets) {
+  private Point getSum(Part part) {
+    return Objects.requireNonNull(sumsByPart.get(part));
+  }
+
+  private void sumMissingParts(List<Component> components, IndexRange segment, int block) {
+    List<Component> missing =
+        components.stream()
+            .filter(component -> !sumsByPart.containsKey(new Part(component, segment, block)))
+            .toList();
+    if (missing.isEmpty()) {
+      return;
+    }
+    int[] offsets = listOffsets(segment, block);
     int[] maskIndexes = new int[offsets.length];
     Arrays.setAll(
-        maskIndexes, index -> output.outputIndexes()[segment.from() + offsets[index]] % c.size());
-    return MultiScalarMultiplication.computeAll(
-        components.stream()
-            .map(component -> output.points().readPoints(component, segment).gather(offsets))
-            .toList(),
-        c.gather(maskIndexes));
+        maskIndexes,
+        index -> output.outputIndexes()[segment.from() + offsets[index]] - block * c.size());
+    List<Point> sums =
+        MultiScalarMultiplication.computeGathered(
+            missing.stream()
+                .map(component -> output.points().readPoints(component, segment))
+                .toList(),
+            offsets,
+            c.gather(maskIndexes));
+    for (int index = 0; index < missing.size(); index++) {
+      sumsByPart.put(new Part(missing.get(index), segment, block), sums.get(index));
+    }
   }
 
-  /** Returns, for each block, the offsets in {@code segment} of the ciphertexts that go to it. */
-  private int[][] groupByBlock(IndexRange segment) {
+  /** Returns the offsets in {@code segment} of the ciphertexts that go to {@code block}. */
+  private int[] listOffsets(IndexRange segment, int block) {
     int[] outputIndexes = output.outputIndexes();
-    int blockSize = c.size();
-    int[] counts = new int[parameters.dimensions().getBlockCount()];
-    for (int index = segment.from(); index < segment.to(); index++) {
-      counts[outputIndexes[index] / blockSize]++;
+    int first = block * c.size();
+    int last = first + c.size() - 1;
+    int[] offsets = new int[segment.size()];
+    int count = 0;
+    for (int offset = 0; offset < offsets.length; offset++) {
+      int outputIndex = outputIndexes[segment.from() + offset];
+      offsets[count] = offset;
+      // A branch on the block would be unpredictable.
+      count += ~((outputIndex - first) | (last - outputIndex)) >>> (Integer.SIZE - 1);
     }
-    int[][] offsets = Arrays.stream(counts).mapToObj(int[]::new).toArray(int[][]::new);
-    for (int index = segment.to() - 1; index >= segment.from(); index--) {
-      int block = outputIndexes[index] / blockSize;
-      offsets[block][--counts[block]] = index - segment.from();
-    }
-    return offsets;
+    return Arrays.copyOf(offsets, count);
   }
 }

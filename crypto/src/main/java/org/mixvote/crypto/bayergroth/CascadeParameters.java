@@ -1,11 +1,10 @@
 package org.mixvote.crypto.bayergroth;
 
 import java.util.List;
-import java.util.function.Function;
+import java.util.function.BiFunction;
 import org.mixvote.common.ByteWriter;
 import org.mixvote.common.Hash;
 import org.mixvote.crypto.elgamal.Ciphertext;
-import org.mixvote.crypto.elgamal.CiphertextList;
 import org.mixvote.crypto.records.IndexRange;
 import org.mixvote.math.FixedBaseTable;
 import org.mixvote.math.Point;
@@ -91,15 +90,15 @@ public record CascadeParameters(
   }
 
   /**
-   * Returns the sum of {@code scalars[j]} times ciphertext {@code from + j} of the padded list that
-   * {@code reader} reads.
+   * Returns the sum of {@code scalars[j]} times ciphertext {@code from + j} of the padded list
+   * whose segments {@code segmentSum} multiplies.
    */
   Ciphertext sumProducts(
-      Function<IndexRange, CiphertextList> reader, int from, ScalarArray scalars) {
+      BiFunction<IndexRange, ScalarArray, Ciphertext> segmentSum, int from, ScalarArray scalars) {
     Ciphertext sum = Ciphertext.IDENTITY;
     for (IndexRange segment : splitRange(from, from + scalars.size())) {
       ScalarArray segmentScalars = scalars.slice(segment.from() - from, segment.to() - from);
-      sum = sum.add(reader.apply(segment).sumProducts(segmentScalars));
+      sum = sum.add(segmentSum.apply(segment, segmentScalars));
     }
     return sum;
   }

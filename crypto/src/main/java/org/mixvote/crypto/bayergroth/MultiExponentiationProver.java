@@ -3,7 +3,6 @@ package org.mixvote.crypto.bayergroth;
 import java.util.ArrayList;
 import java.util.List;
 import org.mixvote.crypto.elgamal.Ciphertext;
-import org.mixvote.crypto.elgamal.ListHandle;
 import org.mixvote.math.Parallelism;
 import org.mixvote.math.Scalar;
 import org.mixvote.math.ScalarArray;
@@ -17,7 +16,7 @@ final class MultiExponentiationProver {
   private final ProverContext context;
   private final CascadeParameters parameters;
   private final ProofWriter writer;
-  private final ListHandle output;
+  private final PermutedList output;
   private List<Scalar> blockWeights = List.of(Scalar.ONE);
   private ScalarArray b;
   private ScalarArray rB;
@@ -25,8 +24,9 @@ final class MultiExponentiationProver {
   private Scalar sigma = Scalar.ZERO;
   private Scalar rho;
 
+  /** Proving overwrites {@code b} and {@code rB}. */
   MultiExponentiationProver(
-      ProverContext context, ListHandle output, ScalarArray b, ScalarArray rB, Scalar rho) {
+      ProverContext context, PermutedList output, ScalarArray b, ScalarArray rB, Scalar rho) {
     this.context = context;
     this.output = output;
     this.b = b;
@@ -68,7 +68,7 @@ final class MultiExponentiationProver {
     List<Ciphertext> sums = new ArrayList<>();
     for (int block = 0; block < blockWeights.size(); block++) {
       int from = (2 * block + 1 - half) * scalars.size();
-      sums.add(parameters.sumProducts(output::readRange, from, scalars));
+      sums.add(parameters.sumProducts(output::sumProducts, from, scalars));
     }
     return Vectors.combinePairs(blockWeights, sums);
   }
@@ -91,9 +91,11 @@ final class MultiExponentiationProver {
         betaF.add(v.multiply(beta)), sigmaF.add(v.multiply(sigma)), tauF.add(v.multiply(rho)));
   }
 
+  /** Overwrites the lower half of {@code values}, and returns it. */
   private static ScalarArray foldHalves(ScalarArray values, Scalar u) {
     List<ScalarArray> halves = Vectors.splitRows(values, 2);
-    return halves.get(0).addScaled(u, halves.get(1));
+    halves.get(0).addScaledInPlace(u, halves.get(1));
+    return halves.get(0);
   }
 
   private static Scalar foldMasks(Scalar middle, List<Scalar> outer, Scalar u) {

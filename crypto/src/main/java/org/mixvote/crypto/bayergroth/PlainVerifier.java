@@ -1,8 +1,11 @@
 package org.mixvote.crypto.bayergroth;
 
+import java.util.function.Function;
 import org.mixvote.common.VerificationException;
 import org.mixvote.crypto.elgamal.Ciphertext;
+import org.mixvote.crypto.elgamal.CiphertextList;
 import org.mixvote.crypto.elgamal.ListHandle;
+import org.mixvote.crypto.records.IndexRange;
 import org.mixvote.crypto.records.RecordSource;
 import org.mixvote.math.Parallelism;
 import org.mixvote.math.ScalarArray;
@@ -35,18 +38,26 @@ public final class PlainVerifier {
       CascadeParameters parameters, ListEquation equation, ListHandle input, ListHandle output) {
     ProofDimensions dimensions = parameters.dimensions();
     Ciphertext inputSum =
-        parameters.sumProducts(
+        sumList(
+            parameters,
             ShuffleCheck.INPUT_ENCODING.openList(input, dimensions),
-            0,
             ScalarArray.ofPowers(equation.x(), dimensions.getBallotCount()));
     ScalarArray s =
         ScalarArray.concatenate(
             equation.blockWeights().stream().map(f -> equation.kF().multiply(f)).toList());
     Ciphertext outputSum =
-        parameters.sumProducts(ShuffleCheck.OUTPUT_ENCODING.openList(output, dimensions), 0, s);
+        sumList(parameters, ShuffleCheck.OUTPUT_ENCODING.openList(output, dimensions), s);
     ShuffleCheck.LIST_SUM.require(
         outputSum
             .subtract(inputSum.multiplyVariableTime(equation.inputWeight()))
             .equals(equation.expectedSum()));
+  }
+
+  private static Ciphertext sumList(
+      CascadeParameters parameters,
+      Function<IndexRange, CiphertextList> reader,
+      ScalarArray scalars) {
+    return parameters.sumProducts(
+        (segment, part) -> reader.apply(segment).sumProducts(part), 0, scalars);
   }
 }

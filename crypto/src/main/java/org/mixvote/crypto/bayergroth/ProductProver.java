@@ -10,6 +10,8 @@ import org.mixvote.math.ScalarArray;
 
 /** The Hadamard, zero and single value arguments: steps 3 to 5 of section 7. */
 final class ProductProver {
+  private static final int MINIMUM_COLUMNS_PER_RANGE = 1024;
+
   private final ProverContext context;
   private final ProofWriter writer;
   private final Masks masks;
@@ -26,10 +28,7 @@ final class ProductProver {
 
   /** Proves the product of all elements of the rows {@code d}. */
   void prove(List<ScalarArray> d, List<Scalar> rD) {
-    List<ScalarArray> p = new ArrayList<>(List.of(d.getFirst()));
-    for (int k = 1; k < m; k++) {
-      p.add(p.getLast().multiply(d.get(k)));
-    }
+    List<ScalarArray> p = computeRowProducts(d);
     List<Scalar> rP = context.deriveNonces("rP", m);
     rP.set(0, rD.getFirst());
     if (m > 1) {
@@ -38,6 +37,24 @@ final class ProductProver {
     proveSingleValue(p.getLast(), rP.getLast());
   }
 
+  /** Returns {@code P_k = P_(k-1)∘D_k}, with one parallel loop over the columns. */
+  private List<ScalarArray> computeRowProducts(List<ScalarArray> d) {
+    List<ScalarArray> p = Vectors.splitRows(ScalarArray.allocate(m * n), m);
+    p.getFirst().copyFrom(d.getFirst());
+    Parallelism.forEachRange(
+        n,
+        MINIMUM_COLUMNS_PER_RANGE,
+        (from, to) -> {
+          for (int k = 1; k < m; k++) {
+            p.get(k)
+                .slice(from, to)
+                .setProducts(p.get(k - 1).slice(from, to), d.get(k).slice(from, to));
+          }
+        });
+    return p;
+  }
+
+  /** Overwrites all rows of {@code p} but the last. */
   private void proveHadamard(
       List<ScalarArray> d, List<Scalar> rD, List<ScalarArray> p, List<Scalar> rP) {
     writer.writePoints(context.getKey().commitRows(p.subList(1, m), rP.subList(1, m)));
@@ -51,10 +68,10 @@ final class ProductProver {
     left.add(ScalarArray.filled(n, Scalar.of(-1)));
     rLeft.add(Scalar.ZERO);
 
-    List<ScalarArray> right =
-        Parallelism.mapIndexes(m - 1, k -> p.get(k).multiply(lambda.get(k + 1)));
+    List<ScalarArray> right = new ArrayList<>(p.subList(0, m - 1));
     List<Scalar> rRight = Parallelism.mapIndexes(m - 1, k -> rP.get(k).multiply(lambda.get(k + 1)));
     right.add(ScalarArray.combine(lambda.subList(1, m), p.subList(1, m)));
+    Parallelism.forEachIndex(m - 1, k -> right.get(k).multiplyInPlace(lambda.get(k + 1)));
     rRight.add(Vectors.combineScalars(lambda.subList(1, m), rP.subList(1, m)));
     right.add(masks.right.values());
     rRight.add(masks.right.randomness());

@@ -1,7 +1,8 @@
 package org.mixvote.crypto.bayergroth;
 
-import java.util.ArrayList;
 import java.util.List;
+import java.util.NavigableMap;
+import java.util.TreeMap;
 import org.mixvote.crypto.elgamal.Ciphertext;
 import org.mixvote.crypto.records.IndexRange;
 import org.mixvote.crypto.records.RecordCodec;
@@ -13,13 +14,11 @@ import org.mixvote.math.ScalarArray;
 
 /** Writes a proof's fields. Every byte enters the transcript, so no message can be omitted. */
 final class ProofWriter {
-  private static final int PAGE_SIZE = 1 << 20;
-
   private final ProofDimensions dimensions;
   private final Transcript transcript;
 
-  /** A proof may exceed the size of one array. */
-  private final List<byte[]> pages = new ArrayList<>();
+  /** The fields by their position, which may exceed the size of one array. */
+  private final NavigableMap<Long, RecordSource> parts = new TreeMap<>();
 
   private long byteCount;
 
@@ -48,12 +47,9 @@ final class ProofWriter {
     writeBytes(RecordCodec.encodeScalars(vector).readRecords(0, vector.size()));
   }
 
-  /** Writes {@code kF}, which follows the last challenge and may be too long for one array. */
+  /** Writes {@code kF}, which follows the last challenge, and is encoded only when it is read. */
   void writeLongVector(ScalarArray vector) {
-    RecordSource records = RecordCodec.encodeScalars(vector);
-    for (IndexRange batch : IndexRange.splitIntoBatches(vector.size())) {
-      appendToPages(records.readRecords(batch.from(), batch.size()));
-    }
+    appendPart(RecordCodec.encodeScalars(vector));
   }
 
   RecordSource toRecords() {
@@ -62,44 +58,42 @@ final class ProofWriter {
           "the fields have %s bytes, expected %s"
               .formatted(byteCount, dimensions.getFieldByteCount()));
     }
-    List<byte[]> finalPages = List.copyOf(pages);
+    NavigableMap<Long, RecordSource> finalParts = new TreeMap<>(parts);
     return RecordSource.of(
         ProofDimensions.RECORD_SIZE,
         dimensions.getRecordCount(),
-        range -> copyRecords(finalPages, range));
+        range -> copyRecords(finalParts, range));
   }
 
   private void writeBytes(byte[] bytes) {
     transcript.absorb(bytes);
-    appendToPages(bytes);
+    appendPart(RecordSource.wrap(1, bytes));
   }
 
-  private void appendToPages(byte[] bytes) {
-    int offset = 0;
-    while (offset < bytes.length) {
-      int pageOffset = (int) (byteCount % PAGE_SIZE);
-      if (pageOffset == 0) {
-        long paddedSize = (long) dimensions.getRecordCount() * ProofDimensions.RECORD_SIZE;
-        pages.add(new byte[(int) Math.min(PAGE_SIZE, paddedSize - byteCount)]);
-      }
-      int length = Math.min(bytes.length - offset, PAGE_SIZE - pageOffset);
-      System.arraycopy(bytes, offset, pages.getLast(), pageOffset, length);
-      offset += length;
-      byteCount += length;
-    }
+  private void appendPart(RecordSource part) {
+    parts.put(byteCount, part);
+    byteCount += (long) part.getRecordCount() * part.getRecordSize();
   }
 
-  private static byte[] copyRecords(List<byte[]> pages, IndexRange range) {
+  private static byte[] copyRecords(NavigableMap<Long, RecordSource> parts, IndexRange range) {
     byte[] records = new byte[Math.multiplyExact(range.size(), ProofDimensions.RECORD_SIZE)];
-    int offset = 0;
-    while (offset < records.length) {
-      long position = (long) range.from() * ProofDimensions.RECORD_SIZE + offset;
-      int pageOffset = (int) (position % PAGE_SIZE);
-      int length = Math.min(records.length - offset, PAGE_SIZE - pageOffset);
-      System.arraycopy(
-          pages.get((int) (position / PAGE_SIZE)), pageOffset, records, offset, length);
-      offset += length;
-    }
+    long start = (long) range.from() * ProofDimensions.RECORD_SIZE;
+    parts
+        .headMap(start + records.length)
+        .forEach((position, part) -> copyOverlap(part, start - position, records));
     return records;
+  }
+
+  /** Copies the bytes that {@code part} has for {@code target}, which starts at {@code offset}. */
+  private static void copyOverlap(RecordSource part, long offset, byte[] target) {
+    int size = part.getRecordSize();
+    long from = Math.max(0, offset);
+    long to = Math.min((long) part.getRecordCount() * size, offset + target.length);
+    if (from < to) {
+      int firstRecord = (int) (from / size);
+      byte[] bytes = part.readRecords(firstRecord, (int) Math.ceilDiv(to, size) - firstRecord);
+      System.arraycopy(
+          bytes, (int) (from % size), target, (int) (from - offset), (int) (to - from));
+    }
   }
 }

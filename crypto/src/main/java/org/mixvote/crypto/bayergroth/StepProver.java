@@ -1,6 +1,5 @@
 package org.mixvote.crypto.bayergroth;
 
-import java.util.List;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -52,8 +51,7 @@ public final class StepProver {
       scheduleTask(masks::commitAll);
       return shuffler.shuffle(
           input,
-          (component, segment) ->
-              scheduleTask(() -> blockSums.sumSegment(List.of(component), segment)));
+          (component, segment) -> scheduleTask(() -> blockSums.sumSegment(component, segment)));
     } catch (RuntimeException exception) {
       background.shutdownNow();
       throw exception;

@@ -42,8 +42,8 @@ public final class UncheckedProver {
     int[] indexes = IntStream.range(0, ballotCount).toArray();
     CiphertextList points = output.readRange(new IndexRange(0, ballotCount));
     Masks masks = new Masks(parameters, witness, statement.computeHash());
-    BlockSums blockSums =
-        new BlockSums(parameters, masks.c, new PermutedList(points, indexes, indexes));
-    return ArgumentProver.prove(statement, witness, exponentFunction, masks, points, blockSums);
+    PermutedList list = new PermutedList(points, indexes, indexes);
+    BlockSums blockSums = new BlockSums(parameters, masks.c, list);
+    return ArgumentProver.prove(statement, witness, exponentFunction, masks, list, blockSums);
   }
 }

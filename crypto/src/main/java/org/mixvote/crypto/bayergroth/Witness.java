@@ -58,7 +58,7 @@ record Witness(int[] permutation, ScalarArray factors, SecretSeed seed) {
 
   /** Returns {@code b_i = x^permutation[i]}. */
   ScalarArray computeExponents(Scalar x) {
-    return ScalarArray.ofPowers(x, permutation.length).gather(permutation);
+    return ScalarArray.ofPowers(x, permutation);
   }
 
   @Override

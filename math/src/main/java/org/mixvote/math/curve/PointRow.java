@@ -18,10 +18,12 @@ final class PointRow {
    * PackedPoints#toReference}), and fills the other lanes with the identity.
    */
   void gather(long[] points, long[] references, int count, boolean mayHaveIdentity) {
-    Rows.gatherPairs(points, references, x, y);
-    identityMask = (int) (-1L << count) | (mayHaveIdentity ? Rows.findZeroLanes(y) : 0);
-    Rows.unpack(x, x);
-    Rows.unpack(y, references, y);
+    identityMask = (int) (-1L << count);
+    if (mayHaveIdentity) {
+      Rows.gatherPairs(points, references, x, y);
+      identityMask |= Rows.findZeroLanes(y);
+    }
+    Rows.loadPairs(points, references, x, y);
   }
 
   /** Stores the first {@code count} lanes at the indexes that {@code references} name. */

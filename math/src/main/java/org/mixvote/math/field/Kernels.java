@@ -3,6 +3,8 @@ package org.mixvote.math.field;
 import static org.mixvote.math.field.LimbLayout.ACTIVE;
 
 import java.util.List;
+import java.util.Optional;
+import java.util.stream.Stream;
 
 /**
  * The kernels behind {@link Rows}, with their fallbacks. A kernel's threshold is about the number
@@ -27,22 +29,40 @@ final class Kernels {
   static final TieredKernel GATHER =
       new TieredKernel("GATHER", new ScalarGather(), () -> new VectorGather(), 1 << 20);
 
+  /** Absent for the other layout, whose vectors are shorter than a pair. */
+  static final Optional<TieredKernel> LOAD_PAIRS =
+      ACTIVE == LimbLayout.INTEGER
+          ? Optional.of(
+              new TieredKernel(
+                  "LOAD_PAIRS", Kernels::gatherAndUnpack, () -> new WidePairLoad(), 1 << 22))
+          : Optional.empty();
+
   static final List<TieredKernel> ALL =
-      List.of(
-          MULTIPLY,
-          SQUARE,
-          MULTIPLY_SUBTRACT,
-          SQUARE_SUBTRACT,
-          SUBTRACT,
-          UNPACK,
-          PACK,
-          ORDER_MULTIPLY_ADD,
-          ORDER_PACK,
-          GATHER);
+      Stream.concat(
+              Stream.of(
+                  MULTIPLY,
+                  SQUARE,
+                  MULTIPLY_SUBTRACT,
+                  SQUARE_SUBTRACT,
+                  SUBTRACT,
+                  UNPACK,
+                  PACK,
+                  ORDER_MULTIPLY_ADD,
+                  ORDER_PACK,
+                  GATHER),
+              LOAD_PAIRS.stream())
+          .toList();
 
   private static final Kernel SCALAR_SQUARE = ACTIVE.getScalarKernel(Operation.SQUARE);
 
   private Kernels() {}
+
+  static void gatherAndUnpack(
+      long[] pairs, long[] references, long[] unused, long[] firstRow, long[] secondRow) {
+    Rows.gatherPairs(pairs, references, firstRow, secondRow);
+    Rows.unpack(firstRow, firstRow);
+    Rows.unpack(secondRow, references, secondRow);
+  }
 
   private static TieredKernel createKernel(Operation operation, int callThreshold) {
     return createKernel(operation, ACTIVE.getScalarKernel(operation), callThreshold);

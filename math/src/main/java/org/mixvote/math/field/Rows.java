@@ -128,6 +128,15 @@ public final class Rows {
     Kernels.GATHER.run(pairs, references, ZERO, firstWords, secondWords);
   }
 
+  /** Gathers and unpacks pairs, and negates the second element where the reference is odd. */
+  public static void loadPairs(long[] pairs, long[] references, long[] firstRow, long[] secondRow) {
+    if (Kernels.LOAD_PAIRS.isPresent()) {
+      Kernels.LOAD_PAIRS.get().run(pairs, references, ZERO, firstRow, secondRow);
+    } else {
+      Kernels.gatherAndUnpack(pairs, references, ZERO, firstRow, secondRow);
+    }
+  }
+
   /** Converts a loose row into a word row of {@link PackedElement}s. */
   public static void pack(long[] operand, long[] words) {
     Kernels.PACK.run(operand, ZERO, ZERO, ZERO, words);

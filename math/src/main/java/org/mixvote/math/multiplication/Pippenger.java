@@ -5,6 +5,7 @@ import java.util.List;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.BooleanSupplier;
+import java.util.function.IntUnaryOperator;
 import java.util.stream.IntStream;
 import org.mixvote.math.curve.JacobianPoint;
 import org.mixvote.math.curve.PackedPoints;
@@ -28,11 +29,16 @@ public final class Pippenger {
   private static final int DIGIT_BLOCK_SIZE = 1 << 11;
 
   private final SignedScalars forms;
+  private final int[] termReferences;
   private final int termCount;
   private final int bitCount;
 
-  /** Takes {@code termCount} canonical scalars from {@code firstIndex} on. */
-  public Pippenger(long[] scalars, int firstIndex, int termCount) {
+  /**
+   * Takes {@code termCount} canonical scalars from {@code firstIndex} on. {@code pointIndexes} maps
+   * each term to the index of its point in every source.
+   */
+  public Pippenger(long[] scalars, int firstIndex, int termCount, IntUnaryOperator pointIndexes) {
+    int[] references = new int[termCount];
     SignedScalars shortForms = new SignedScalars(termCount);
     AtomicInteger maximumLength = new AtomicInteger();
     WorkerPool.forEachBlock(
@@ -42,11 +48,13 @@ public final class Pippenger {
           int length = 0;
           for (int index = from; index < to; index++) {
             length = Math.max(length, shortForms.setShortForm(index, scalars, firstIndex + index));
+            references[index] = PackedPoints.toReference(pointIndexes.applyAsInt(index), 0);
           }
           maximumLength.accumulateAndGet(length, Math::max);
         });
     this.termCount = termCount;
     forms = shortForms;
+    termReferences = references;
     bitCount = maximumLength.get();
   }
 
@@ -152,7 +160,7 @@ public final class Pippenger {
   private void distributeTerms(int[] signedKeys, int[] cursors, int[] references) {
     for (int term = 0; term < termCount; term++) {
       int signedKey = signedKeys[term];
-      references[cursors[signedKey >>> 1]++] = PackedPoints.toReference(term, signedKey & 1);
+      references[cursors[signedKey >>> 1]++] = termReferences[term] | (signedKey & 1);
     }
   }
 }

@@ -131,6 +131,23 @@ class KernelTest {
     }
   }
 
+  @Property(seed = "6")
+  void widePairLoadEqualsGatherAndUnpack(@ForAll Random random) {
+    long[] pairs = random.longs(Rows.PAIR_PADDING + 8 * 20).toArray();
+    long[] references = random.longs(LANE_COUNT, 0, 2 * 20).toArray();
+    long[][] words = Rows.allocate(2);
+    new ScalarGather().run(pairs, references, UNUSED, words[0], words[1]);
+    long[][] expected = Rows.allocate(2);
+    Kernel unpack = LimbLayout.INTEGER.getScalarKernel(Operation.UNPACK);
+    unpack.run(words[0], UNUSED, UNUSED, UNUSED, expected[0]);
+    unpack.run(words[1], references, UNUSED, UNUSED, expected[1]);
+
+    long[][] actual = Rows.allocate(2);
+    new WidePairLoad().run(pairs, references, UNUSED, actual[0], actual[1]);
+
+    assertThat(actual).isDeepEqualTo(expected);
+  }
+
   private static void assertDifference(LimbLayout layout, long[] a, long[] b, long[] c) {
     TestRows tight = TestRows.ofTight(layout);
     tight.assertRow(
