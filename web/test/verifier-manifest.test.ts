@@ -66,6 +66,7 @@ test("both manifest versions yield their rules", () => {
     suspensionWindowMs: 900_000,
     isFirstCounterRequired: true,
     hasCourtOrders: false,
+    requiresLoggedShares: true,
     shuffle: { proof: "terelius-wikstrom" },
     embargoTime: undefined,
   });

@@ -37,6 +37,8 @@ export interface ElectionRules {
   isFirstCounterRequired: boolean;
   /** Whether revocations, a delayed opening, an imposed embargo and a cancellation are valid. */
   hasCourtOrders: boolean;
+  /** Whether plaintexts must follow the thresholds of decryption shares. */
+  requiresLoggedShares: boolean;
   shuffle: ShuffleScheme;
   /** The first scheduled time before which nothing is decrypted. */
   embargoTime?: string;
@@ -69,6 +71,7 @@ export function deriveRules(
       suspensionWindowMs: 0,
       isFirstCounterRequired: false,
       hasCourtOrders: false,
+      requiresLoggedShares: true,
       shuffle,
     };
   }
@@ -84,6 +87,7 @@ export function deriveRules(
     suspensionWindowMs: rules.suspension_window_ms,
     isFirstCounterRequired: true,
     hasCourtOrders: format_version >= 4,
+    requiresLoggedShares: format_version < 4,
     shuffle,
     embargoTime: rules.embargo_time,
   };

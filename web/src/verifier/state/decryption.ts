@@ -89,7 +89,7 @@ export class Decryption {
       this.listClaims(entry.shardIndex).map((claim) => claim.entry),
     );
     requireCheck(
-      this.hasThresholds(this.shares),
+      !this.election.rules.requiresLoggedShares || this.hasThresholds(this.shares),
       "premature",
       "a committee lacks its threshold of decryption shares",
     );

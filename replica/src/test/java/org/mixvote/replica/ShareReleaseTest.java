@@ -11,6 +11,7 @@ import java.time.Clock;
 import java.time.Duration;
 import java.time.OffsetDateTime;
 import java.time.ZoneOffset;
+import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Predicate;
@@ -18,17 +19,22 @@ import java.util.function.UnaryOperator;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.mixvote.client.status.ElectionStatus;
 import org.mixvote.client.voting.VoterClient;
 import org.mixvote.election.entry.DecryptionShareMessage;
 import org.mixvote.election.entry.ElectionEntry;
 import org.mixvote.election.entry.Reschedule;
+import org.mixvote.election.participant.TrusteeId;
 import org.mixvote.election.testing.TestElection;
+import org.mixvote.math.Point;
 import org.mixvote.tlog.checkpoint.Receipt;
 import org.mixvote.transport.http.HttpEndpoint;
 import org.mixvote.trustee.TrusteeDecorator;
 import org.mixvote.trustee.board.TrusteeBoard;
+import org.mixvote.trustee.prover.TrusteeProver;
+import org.mixvote.trustee.slice.SliceExchange;
+import org.mixvote.trustee.slice.SliceRequest;
 
 /** The board's clock is a day behind, so the trustees' own clocks hold back no share. */
 @Timeout(300)
@@ -37,13 +43,17 @@ class ShareReleaseTest {
   private static final int IDLE_TICK_COUNT = 3;
 
   private final AtomicInteger releaseCount = new AtomicInteger();
+  private final AtomicInteger sliceAnswerCount = new AtomicInteger();
+  private final AtomicInteger computationCount = new AtomicInteger();
   private final TrusteeDecorator decorator =
-      new TrusteeDecorator(this::countReleases, UnaryOperator.identity());
+      new TrusteeDecorator(this::countReleases, this::countComputations);
+  private volatile int minimumSlicedBallotCount;
 
   @ParameterizedTest
-  @ValueSource(booleans = {true, false})
+  @CsvSource({"true, false", "false, false", "true, true", "false, true"})
   void sharesLeaveOnlyAfterAnImposedEmbargoAndWithoutACancellation(
-      boolean isCancelled, @TempDir Path directory) throws Exception {
+      boolean isCancelled, boolean isSliced, @TempDir Path directory) throws Exception {
+    minimumSlicedBallotCount = isSliced ? 1 : Integer.MAX_VALUE;
     OffsetDateTime now = OffsetDateTime.now(BOARD_CLOCK.withZone(ZoneOffset.UTC));
     try (LocalElection local =
             new LocalElection(
@@ -64,7 +74,9 @@ class ShareReleaseTest {
           local, election.signEmbargoExtension(now.plusHours(2).toInstant().toEpochMilli()));
       submitEntry(local, election.signReschedule(new Reschedule(0, 0, 0)));
       waitForIdleTicks(client, status -> status.phase().equals("embargoed"));
+      waitForIdleTicks(client, _ -> !isSliced || computationCount.get() == 2);
       assertThat(releaseCount).hasValue(0);
+      assertThat(sliceAnswerCount).hasValue(0);
 
       if (isCancelled) {
         submitEntry(local, election.signCancellation("Order 7"));
@@ -78,6 +90,7 @@ class ShareReleaseTest {
               client, status -> status.result() != null && status.boardTimeMs() >= endTimeMs);
       assertThat(last.result().outcome()).isEqualTo(isCancelled ? "cancelled" : "certified");
       assertThat(releaseCount.get() == 0).isEqualTo(isCancelled);
+      assertThat(sliceAnswerCount.get() > 0).isEqualTo(isSliced && !isCancelled);
     }
   }
 
@@ -113,22 +126,69 @@ class ShareReleaseTest {
     return status;
   }
 
-  /** Counts the shards that a trustee sends, and its entries with their proofs. */
+  /**
+   * Counts the shards that a trustee sends, its entries with their proofs, and its slice server.
+   */
   private TrusteeBoard countReleases(TrusteeBoard board) {
-    return (TrusteeBoard)
+    return createProxy(
+        TrusteeBoard.class,
+        board,
+        (name, arguments, result) -> {
+          if (name.equals("sendBlob")
+              || (arguments != null && arguments[0] instanceof DecryptionShareMessage)) {
+            releaseCount.incrementAndGet();
+          }
+          return result instanceof SliceExchange exchange ? countSlices(exchange) : result;
+        });
+  }
+
+  /** Also asks both trustees for a slice, in every phase, as a curious peer would. */
+  private SliceExchange countSlices(SliceExchange exchange) {
+    for (TrusteeId peer : List.of(TrusteeId.ofMixer(0), TrusteeId.ofReplica(0))) {
+      var _ =
+          exchange
+              .sendRequest(peer, new SliceRequest.Share(0), Point.BYTE_COUNT)
+              .thenRun(sliceAnswerCount::incrementAndGet);
+    }
+    return createProxy(
+        SliceExchange.class,
+        exchange,
+        (name, _, result) -> {
+          if (name.equals("serveRequests")) {
+            releaseCount.incrementAndGet();
+          }
+          return name.equals("getMinimumBallotCount") ? minimumSlicedBallotCount : result;
+        });
+  }
+
+  private TrusteeProver countComputations(TrusteeProver prover) {
+    return createProxy(
+        TrusteeProver.class,
+        prover,
+        (name, _, result) -> {
+          if (name.equals("computeSharePoints")) {
+            computationCount.incrementAndGet();
+          }
+          return result;
+        });
+  }
+
+  private interface CallObserver {
+    Object replaceResult(String methodName, Object[] arguments, Object result);
+  }
+
+  private static <T> T createProxy(Class<T> type, T target, CallObserver observer) {
+    return type.cast(
         Proxy.newProxyInstance(
-            TrusteeBoard.class.getClassLoader(),
-            new Class<?>[] {TrusteeBoard.class},
+            type.getClassLoader(),
+            new Class<?>[] {type},
             (_, method, arguments) -> {
-              if (method.getName().equals("sendBlob")
-                  || (arguments != null && arguments[0] instanceof DecryptionShareMessage)) {
-                releaseCount.incrementAndGet();
-              }
               try {
-                return method.invoke(board, arguments);
+                return observer.replaceResult(
+                    method.getName(), arguments, method.invoke(target, arguments));
               } catch (InvocationTargetException failure) {
                 throw failure.getCause();
               }
-            });
+            }));
   }
 }

@@ -163,6 +163,12 @@ final class SampleElection {
     answerClaims();
   }
 
+  void finishDecryptionWithoutShares() {
+    finishCascade();
+    trustees.postPlaintextsWithoutShares(decryptingTrustees);
+    answerClaims();
+  }
+
   void finishElection(Tally certifiedTally) {
     finishDecryption();
     trustees.certifyTally(certifiedTally);

@@ -27,6 +27,7 @@ import org.mixvote.election.result.Tally;
 import org.mixvote.election.state.cascade.Review;
 import org.mixvote.election.state.time.Schedule;
 import org.mixvote.election.testing.ElectionDriver;
+import org.mixvote.election.testing.TestElection;
 import org.mixvote.election.verification.ProvingTrustees;
 import org.mixvote.math.Point;
 import org.mixvote.tlog.entry.RejoinNonce;
@@ -109,6 +110,10 @@ final class ValidSamples {
             "plaintexts-without-aggregate-shares",
             ValidSamples::postPlaintextsBeforeResult,
             "replica 3: plaintexts.mismatch"),
+        Sample.of("plaintexts-without-logged-shares", ValidSamples::countWithoutLoggedShares)
+            .withSettings(
+                builder ->
+                    builder.setRuleSettings(TestElection.VERSION_4_COMMITMENT_RULE_SETTINGS)),
         Sample.of("invalid-plaintext", ValidSamples::countInvalidPlaintexts),
         Sample.of("fewer-ballots-than-replicas", ValidSamples::countThreeBallots),
         Sample.of("too-few-ballots", run -> castAndClose(run, 2)),
@@ -187,6 +192,11 @@ final class ValidSamples {
     run.finishDecryption();
     run.trustees.postPlaintexts(ofReplica(2), 1, RecordCodec::encodePoints);
     run.trustees.postPlaintexts(ofReplica(3), 1, SampleElection::encodeCancellingErrors);
+    run.trustees.certifyTally(TALLY);
+  }
+
+  private static void countWithoutLoggedShares(SampleElection run) {
+    run.finishDecryptionWithoutShares();
     run.trustees.certifyTally(TALLY);
   }
 

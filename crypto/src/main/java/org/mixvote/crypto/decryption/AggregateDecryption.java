@@ -2,10 +2,12 @@ package org.mixvote.crypto.decryption;
 
 import java.util.List;
 import java.util.SortedMap;
+import java.util.TreeMap;
 import org.mixvote.common.ByteWriter;
 import org.mixvote.common.Hash;
 import org.mixvote.common.VerificationException;
-import org.mixvote.crypto.elgamal.CiphertextList;
+import org.mixvote.crypto.elgamal.ListHandle;
+import org.mixvote.crypto.records.IndexRange;
 import org.mixvote.crypto.schnorr.Challenge;
 import org.mixvote.crypto.schnorr.ChaumPedersenProof;
 import org.mixvote.math.MultiScalarMultiplication;
@@ -22,17 +24,19 @@ import org.mixvote.math.ScalarArray;
  * nothing more, whatever the claim is. Thread-safe.
  */
 public final class AggregateDecryption {
-  private final CiphertextList ciphertexts;
+  private final ListHandle list;
+  private final IndexRange shard;
   private final Hash seed;
   private final Point base;
 
   /**
    * Derives the weights from {@code claimHash}, which must bind the ciphertexts and the plaintexts.
    */
-  public AggregateDecryption(CiphertextList ciphertexts, Hash claimHash) {
-    this.ciphertexts = ciphertexts;
+  public AggregateDecryption(ListHandle list, IndexRange shard, Hash claimHash) {
+    this.list = list;
+    this.shard = shard;
     this.seed = ByteWriter.withLabel("mixvote/v1/aggregate-weights").writeHash(claimHash).toHash();
-    this.base = sumWeighted(ciphertexts.first());
+    this.base = sumWeighted(list.readPoints(ListHandle.Component.FIRST, shard));
   }
 
   /** Returns a proven share. {@code authorContext} must hash the election and the trustee. */
@@ -50,27 +54,32 @@ public final class AggregateDecryption {
             "aggregate.proof", computeContext(authorContext), verificationKey, base, share.point());
   }
 
+  /** Returns {@code sum t_i·(second_i - M_i)}, which needs no share. */
+  public Point sumMasks(PointArray plaintexts) {
+    return sumWeighted(list.readPoints(ListHandle.Component.SECOND, shard).subtract(plaintexts));
+  }
+
   /**
-   * Requires that the ciphertexts decrypt to {@code plaintexts}.
+   * Requires that the ciphertexts decrypt to the plaintexts that gave {@code maskSum}.
    *
    * @param committees for each summand of the key, its threshold of verified shares by member index
    */
-  public void verifyPlaintexts(
-      PointArray plaintexts, List<SortedMap<Integer, AggregateShare>> committees) {
-    LagrangeCombination combination =
-        new LagrangeCombination(
-            committees.stream().map(shares -> List.copyOf(shares.keySet())).toList());
-    List<PointArray> sharePoints =
-        committees.stream()
-            .flatMap(shares -> shares.values().stream())
-            .map(share -> PointArray.of(List.of(share.point())))
-            .toList();
-    Point masks = sumWeighted(ciphertexts.second().subtract(plaintexts));
-    if (!combination.computePlaintexts(PointArray.of(List.of(masks)), sharePoints).isIdentity(0)) {
+  public static void verifyMaskSum(
+      Point maskSum, List<SortedMap<Integer, AggregateShare>> committees) {
+    List<SortedMap<Integer, PointArray>> points =
+        committees.stream().map(AggregateDecryption::getPoints).toList();
+    if (!LagrangeCombination.combineShares(PointArray.of(List.of(maskSum)), points).isIdentity(0)) {
       throw new VerificationException(
           "plaintexts.aggregate",
           "the weighted sum of the ciphertexts does not decrypt to that of the plaintexts");
     }
+  }
+
+  private static SortedMap<Integer, PointArray> getPoints(
+      SortedMap<Integer, AggregateShare> shares) {
+    SortedMap<Integer, PointArray> points = new TreeMap<>();
+    shares.forEach((index, share) -> points.put(index, PointArray.of(List.of(share.point()))));
+    return points;
   }
 
   private Point sumWeighted(PointArray points) {

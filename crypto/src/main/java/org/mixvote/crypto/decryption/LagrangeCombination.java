@@ -1,17 +1,12 @@
 package org.mixvote.crypto.decryption;
 
-import static java.nio.charset.StandardCharsets.ISO_8859_1;
-
 import java.math.BigInteger;
 import java.util.ArrayList;
-import java.util.Arrays;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.Set;
+import java.util.SortedMap;
 import java.util.stream.Stream;
-import org.mixvote.crypto.records.RecordCodec;
-import org.mixvote.math.Point;
+import org.mixvote.crypto.records.DistinctPoints;
 import org.mixvote.math.PointArray;
 import org.mixvote.math.Scalar;
 
@@ -22,7 +17,7 @@ import org.mixvote.math.Scalar;
  * computes {@code D·M} for their common denominator D with one short doubling chain, and divides by
  * D once for each distinct plaintext, of which a referendum has few.
  */
-final class LagrangeCombination {
+public final class LagrangeCombination {
   private record Fraction(BigInteger numerator, BigInteger denominator) {}
 
   private final Scalar denominator;
@@ -52,11 +47,26 @@ final class LagrangeCombination {
     }
   }
 
+  /**
+   * Returns the plaintexts, which are only as correct as the shares.
+   *
+   * @param committees for each summand of the key, its threshold of shares by member index
+   */
+  public static PointArray combineShares(
+      PointArray secondPoints, List<SortedMap<Integer, PointArray>> committees) {
+    return new LagrangeCombination(
+            committees.stream().map(shares -> List.copyOf(shares.keySet())).toList())
+        .computePlaintexts(
+            secondPoints, committees.stream().flatMap(shares -> shares.values().stream()).toList());
+  }
+
   /** Returns the plaintexts; {@code shares} are in the order of the constructor's indexes. */
   PointArray computePlaintexts(PointArray secondPoints, List<PointArray> shares) {
     List<PointArray> terms = Stream.concat(Stream.of(secondPoints), shares.stream()).toList();
     PointArray scaled = PointArray.combineVariableTime(terms, coefficients);
-    return denominator.equals(Scalar.ONE) ? scaled : multiplyDistinct(scaled, denominator.invert());
+    return denominator.equals(Scalar.ONE)
+        ? scaled
+        : DistinctPoints.multiplyPoints(scaled, denominator.invert());
   }
 
   /** Returns the coefficient at 0 of the evaluation at {@code index + 1}, in lowest terms. */
@@ -71,20 +81,5 @@ final class LagrangeCombination {
     }
     BigInteger divisor = numerator.gcd(denominator);
     return new Fraction(numerator.divide(divisor), denominator.divide(divisor));
-  }
-
-  private static PointArray multiplyDistinct(PointArray points, Scalar factor) {
-    byte[] records = RecordCodec.compressPoints(points);
-    // String keys keep a lookup logarithmic when voters choose colliding hash codes.
-    Map<String, Integer> ranksByEncoding = new HashMap<>();
-    int[] ranks = new int[points.size()];
-    int[] indexesByRank = new int[points.size()];
-    for (int index = 0; index < ranks.length; index++) {
-      String encoding = new String(records, index * Point.BYTE_COUNT, Point.BYTE_COUNT, ISO_8859_1);
-      ranks[index] = ranksByEncoding.computeIfAbsent(encoding, _ -> ranksByEncoding.size());
-      indexesByRank[ranks[index]] = index;
-    }
-    PointArray distinct = points.gather(Arrays.copyOf(indexesByRank, ranksByEncoding.size()));
-    return distinct.multiplyVariableTime(factor).gather(ranks);
   }
 }

@@ -75,7 +75,8 @@ public final class ThresholdDecryption {
                 combination.computePlaintexts(segment.slice(ciphertexts.second()), sharePoints)));
   }
 
-  ProvenShare proveShare(Hash authorContext, Scalar keyShare, RecordSource share) {
+  /** Proves that {@code share} holds the first points times {@code keyShare}, without a check. */
+  public ProvenShare proveShare(Hash authorContext, Scalar keyShare, RecordSource share) {
     Hash shareHash = RecordCodec.hashRecords(share);
     ShareStatement statement =
         ShareStatement.of(authorContext, Point.multiplyGenerator(keyShare), listHash, shareHash);

@@ -1,6 +1,8 @@
 package org.mixvote.crypto.records;
 
+import java.nio.ByteBuffer;
 import java.util.Arrays;
+import java.util.List;
 import java.util.Objects;
 import java.util.function.BiConsumer;
 import org.mixvote.common.Hash;
@@ -74,6 +76,27 @@ public interface RecordSource {
         return reader.readRange(new IndexRange(firstIndex, firstIndex + count));
       }
     };
+  }
+
+  /** Returns a view of {@code parts} in order. There must be one, and all have one record size. */
+  static RecordSource concatenate(List<RecordSource> parts) {
+    int recordSize = parts.getFirst().getRecordSize();
+    return of(
+        recordSize,
+        parts.stream().mapToInt(RecordSource::getRecordCount).sum(),
+        range -> {
+          ByteBuffer records = ByteBuffer.allocate(Math.multiplyExact(range.size(), recordSize));
+          int partStart = 0;
+          for (RecordSource part : parts) {
+            int from = Math.max(range.from() - partStart, 0);
+            int to = Math.min(range.to() - partStart, part.getRecordCount());
+            if (from < to) {
+              records.put(part.readRecords(from, to - from));
+            }
+            partStart += part.getRecordCount();
+          }
+          return records.array();
+        });
   }
 
   /** Returns a view of {@code records}, which must hold a whole number of them. */

@@ -10,6 +10,7 @@ import org.junit.jupiter.api.Test;
 import org.mixvote.common.ByteWriter;
 import org.mixvote.common.Hash;
 import org.mixvote.crypto.elgamal.CiphertextList;
+import org.mixvote.crypto.records.IndexRange;
 import org.mixvote.crypto.verificatum.ProtocolParameters;
 import org.mixvote.crypto.verificatum.PseudoRandomGenerator;
 import org.mixvote.math.Point;
@@ -46,7 +47,8 @@ class AggregateDecryptionTest {
 
   @Test
   void shareBindsItsAuthorKeyClaimAndPoint() {
-    AggregateDecryption aggregate = new AggregateDecryption(ciphertexts, CLAIM);
+    AggregateDecryption aggregate =
+        new AggregateDecryption(ciphertexts, new IndexRange(0, ciphertexts.size()), CLAIM);
     AggregateShare share = aggregate.createShare(AUTHOR, SECRET);
     aggregate.verifyShare(AUTHOR, KEY, share);
 
@@ -55,15 +57,18 @@ class AggregateDecryptionTest {
             () -> aggregate.verifyShare(OTHER, KEY, share),
             () -> aggregate.verifyShare(AUTHOR, Point.GENERATOR, share),
             () -> aggregate.verifyShare(AUTHOR, KEY, new AggregateShare(KEY, share.proof())),
-            () -> new AggregateDecryption(ciphertexts, OTHER).verifyShare(AUTHOR, KEY, share))) {
+            () ->
+                new AggregateDecryption(ciphertexts, new IndexRange(0, ciphertexts.size()), OTHER)
+                    .verifyShare(AUTHOR, KEY, share))) {
       assertThatThrownBy(verification::run).hasMessageStartingWith("aggregate.proof");
     }
   }
 
   private void verifyClaim(Hash claimHash, PointArray claimedPlaintexts) {
-    AggregateDecryption aggregate = new AggregateDecryption(ciphertexts, claimHash);
-    aggregate.verifyPlaintexts(
-        claimedPlaintexts,
+    AggregateDecryption aggregate =
+        new AggregateDecryption(ciphertexts, new IndexRange(0, ciphertexts.size()), claimHash);
+    AggregateDecryption.verifyMaskSum(
+        aggregate.sumMasks(claimedPlaintexts),
         List.of(new TreeMap<>(Map.of(0, aggregate.createShare(AUTHOR, SECRET)))));
   }
 

@@ -21,6 +21,7 @@ import org.mixvote.election.json.Constraints;
  * @param embargoTimeMs the first scheduled end of the embargo, or 0 without one
  * @param allowsRevocations whether the registrars can revoke a roll index
  * @param allowsCourtOrders whether a quorum can delay the opening, impose an embargo or cancel
+ * @param requiresLoggedShares whether plaintexts must follow the thresholds of decryption shares
  */
 public record ElectionRules(
     long keyDeadlineMs,
@@ -33,7 +34,8 @@ public record ElectionRules(
     boolean isFirstCounterRequired,
     long embargoTimeMs,
     boolean allowsRevocations,
-    boolean allowsCourtOrders) {
+    boolean allowsCourtOrders,
+    boolean requiresLoggedShares) {
   private static final long MINIMUM_OUTAGE_THRESHOLD_MS = 40_000;
   private static final int FIRST_VERSION = 1;
   private static final int SECOND_VERSION = 2;
@@ -90,7 +92,8 @@ public record ElectionRules(
           /* isFirstCounterRequired= */ false,
           /* embargoTimeMs= */ 0,
           /* allowsRevocations= */ false,
-          /* allowsCourtOrders= */ false);
+          /* allowsCourtOrders= */ false,
+          /* requiresLoggedShares= */ true);
     }
     RuleSettings settings = Objects.requireNonNull(document.rules());
     OffsetDateTime embargoTime = settings.embargoTime();
@@ -112,7 +115,8 @@ public record ElectionRules(
         /* isFirstCounterRequired= */ true,
         embargoTime == null ? 0 : embargoTime.toInstant().toEpochMilli(),
         /* allowsRevocations= */ settings.shuffle() != null,
-        /* allowsCourtOrders= */ settings.shuffle() != null);
+        /* allowsCourtOrders= */ settings.shuffle() != null,
+        /* requiresLoggedShares= */ version < CURRENT_VERSION);
   }
 
   private static long computeAllowanceMs(RuleSettings settings, Committee mixers) {

@@ -13,17 +13,18 @@ import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.Function;
 import java.util.function.Predicate;
+import java.util.function.Supplier;
 import org.mixvote.common.Hash;
+import org.mixvote.common.MalformedDataException;
 import org.mixvote.common.VerificationException;
 import org.mixvote.crypto.decryption.AggregateDecryption;
 import org.mixvote.crypto.decryption.AggregateShare;
 import org.mixvote.crypto.decryption.AuthoredShare;
 import org.mixvote.crypto.decryption.ProvenShare;
 import org.mixvote.crypto.decryption.ThresholdDecryption;
-import org.mixvote.crypto.elgamal.CiphertextList;
 import org.mixvote.crypto.elgamal.ListHandle;
-import org.mixvote.crypto.records.RecordCodec;
-import org.mixvote.crypto.records.RecordSource;
+import org.mixvote.crypto.records.DistinctPoints;
+import org.mixvote.crypto.records.IndexRange;
 import org.mixvote.election.entry.AccusationMessage;
 import org.mixvote.election.entry.AggregateShareMessage;
 import org.mixvote.election.entry.Logged;
@@ -34,6 +35,8 @@ import org.mixvote.election.participant.TrusteeId;
 import org.mixvote.election.result.Tally;
 import org.mixvote.election.state.ElectionSnapshot;
 import org.mixvote.election.state.count.PlaintextClaim;
+import org.mixvote.math.Parallelism;
+import org.mixvote.math.Point;
 import org.mixvote.math.PointArray;
 import org.mixvote.tlog.blob.BlobReader;
 
@@ -47,18 +50,21 @@ public final class DecryptionVerifier {
       Optional<Tally> tally, List<Integer> unprovenShardIndexes, List<Misconduct> misconduct) {}
 
   private final BlobReader blobs;
-  private final List<CiphertextList> shards;
+  private final ListHandle sealedList;
+  private final List<IndexRange> shards;
 
   /** Creates a verifier for the result of {@link TranscriptVerifier#verifySealedList}. */
   public DecryptionVerifier(ElectionSnapshot snapshot, BlobReader blobs, ListHandle sealedList) {
     this.blobs = blobs;
-    this.shards = snapshot.getShards().stream().map(sealedList::readRange).toList();
+    this.sealedList = sealedList;
+    this.shards = snapshot.getShards();
   }
 
   /** Section "Plaintexts and aggregate shares": the weights {@code t} and the sum {@code F}. */
   public AggregateDecryption computeAggregate(PlaintextClaim claim) {
     // The entry hash covers the sealed list's id, the shard index and the plaintexts' id.
-    return new AggregateDecryption(shards.get(claim.getShardIndex()), claim.entry().entryHash());
+    return new AggregateDecryption(
+        sealedList, shards.get(claim.getShardIndex()), claim.entry().entryHash());
   }
 
   /** Section "Plaintexts and aggregate shares": {@code aggregate.proof}. */
@@ -68,42 +74,49 @@ public final class DecryptionVerifier {
       Logged<AggregateShareMessage> entry) {
     return Defects.findDefect(
         "aggregate.proof",
-        () ->
-            aggregate.verifyShare(
-                AuthorContexts.computeContext(snapshot.manifest(), entry.author()),
-                Thresholds.getVerificationKey(snapshot, entry.author()),
-                entry.message().share()));
+        () -> verifyAggregateShare(snapshot, aggregate, entry.author(), entry.message().share()));
+  }
+
+  /** Requires {@code aggregate.proof} of a share that need not be logged. */
+  public static void verifyAggregateShare(
+      ElectionSnapshot snapshot,
+      AggregateDecryption aggregate,
+      TrusteeId author,
+      AggregateShare share) {
+    aggregate.verifyShare(
+        AuthorContexts.computeContext(snapshot.manifest(), author),
+        Thresholds.getVerificationKey(snapshot, author),
+        share);
+  }
+
+  /** Section "Plaintexts and aggregate shares": decodes, weighs and counts the plaintexts. */
+  public PlaintextSummary summarizePlaintexts(
+      Manifest manifest, PlaintextClaim claim, AggregateDecryption aggregate) {
+    PointArray plaintexts;
+    try {
+      plaintexts =
+          DistinctPoints.decodePoints(
+              BlobRecords.open(blobs, claim.entry().message().plaintexts().reference()));
+    } catch (MalformedDataException exception) {
+      return new PlaintextSummary.Malformed(
+          new VerificationException("plaintexts.encoding", String.valueOf(exception.getMessage())));
+    }
+    return new PlaintextSummary.Decoded(
+        aggregate.sumMasks(plaintexts), countPlaintexts(manifest, plaintexts));
   }
 
   /**
    * Section "Plaintexts and aggregate shares": {@code plaintexts.*}. Returns nothing until both
    * committees have their threshold of shares for which {@code isValidShare} holds.
    */
-  public Optional<PlaintextFinding> checkPlaintexts(
+  public static Optional<PlaintextFinding> checkPlaintexts(
       Manifest manifest,
       PlaintextClaim claim,
-      AggregateDecryption aggregate,
+      Supplier<PlaintextSummary> summary,
       Predicate<Logged<AggregateShareMessage>> isValidShare) {
-    Optional<List<SortedMap<Integer, AggregateShare>>> shares =
-        Thresholds.selectEntries(manifest, claim.shares(), isValidShare)
-            .map(committees -> committees.stream().map(DecryptionVerifier::indexShares).toList());
-    if (shares.isEmpty()) {
-      return Optional.empty();
-    }
-    RecordSource records =
-        BlobRecords.open(blobs, claim.entry().message().plaintexts().reference());
-    TallyCounter counter = new TallyCounter(manifest.getAnswerCodec());
-    Optional<VerificationException> defect =
-        Defects.findDefect(
-            "plaintexts.encoding",
-            () -> {
-              PointArray plaintexts = RecordCodec.decodePoints(records);
-              aggregate.verifyPlaintexts(plaintexts, shares.get());
-              counter.countPlaintexts(plaintexts);
-            });
-    return Optional.of(
-        new PlaintextFinding(
-            defect, defect.isEmpty() ? Optional.of(counter.toTally()) : Optional.empty()));
+    return Thresholds.selectEntries(manifest, claim.shares(), isValidShare)
+        .map(committees -> committees.stream().map(DecryptionVerifier::indexShares).toList())
+        .map(shares -> checkSummary(summary.get(), shares));
   }
 
   /**
@@ -167,7 +180,7 @@ public final class DecryptionVerifier {
           checkPlaintexts(
               snapshot.manifest(),
               claim,
-              aggregate,
+              () -> summarizePlaintexts(snapshot.manifest(), claim, aggregate),
               share -> !invalidShares.containsKey(share.author()));
       finding.ifPresent(found -> findings.put(claim.entry().entryHash(), found));
       finding
@@ -221,7 +234,7 @@ public final class DecryptionVerifier {
 
   /** Returns the statement of a shard's decryption shares, which includes its {@code list_hash}. */
   public ThresholdDecryption hashShard(int shardIndex) {
-    return new ThresholdDecryption(shards.get(shardIndex));
+    return new ThresholdDecryption(sealedList.readRange(shards.get(shardIndex)));
   }
 
   /** Returns one shard of the author's logged share, without verifying it. */
@@ -233,6 +246,35 @@ public final class DecryptionVerifier {
         AuthorContexts.computeContext(snapshot.manifest(), author),
         Thresholds.getVerificationKey(snapshot, author),
         new ProvenShare(BlobRecords.open(blobs, shard.points()), shard.proof()));
+  }
+
+  private static PlaintextFinding checkSummary(
+      PlaintextSummary summary, List<SortedMap<Integer, AggregateShare>> shares) {
+    return switch (summary) {
+      case PlaintextSummary.Malformed(VerificationException defect) ->
+          new PlaintextFinding(Optional.of(defect), Optional.empty());
+      case PlaintextSummary.Decoded(Point maskSum, Tally tally) -> {
+        Optional<VerificationException> defect =
+            Defects.findDefect(
+                "plaintexts.encoding", () -> AggregateDecryption.verifyMaskSum(maskSum, shares));
+        yield new PlaintextFinding(
+            defect, defect.isEmpty() ? Optional.of(tally) : Optional.empty());
+      }
+    };
+  }
+
+  private static Tally countPlaintexts(Manifest manifest, PointArray plaintexts) {
+    List<IndexRange> batches = IndexRange.splitIntoBatches(plaintexts.size());
+    TallyCounter total = new TallyCounter(manifest.getAnswerCodec());
+    Parallelism.mapIndexes(
+            batches.size(),
+            index -> {
+              TallyCounter counter = new TallyCounter(manifest.getAnswerCodec());
+              counter.countPlaintexts(batches.get(index).slice(plaintexts));
+              return counter.toTally();
+            })
+        .forEach(total::addTally);
+    return total.toTally();
   }
 
   private static SortedMap<Integer, AggregateShare> indexShares(

@@ -18,6 +18,7 @@ import org.mixvote.election.state.ElectionSnapshot;
 import org.mixvote.election.state.cascade.Cascade;
 import org.mixvote.election.state.cascade.Review;
 import org.mixvote.election.state.cascade.ReviewStatus;
+import org.mixvote.election.state.count.Count;
 import org.mixvote.math.Point;
 import org.mixvote.math.PointArray;
 import org.mixvote.tlog.blob.BlobReader;
@@ -135,7 +136,7 @@ public final class TranscriptVerifier {
   /** Returns the false entries of a log without an outcome, in log order. */
   public List<Misconduct> listUnfinishedMisconduct(ElectionSnapshot snapshot) {
     List<Misconduct> misconduct = new ArrayList<>(listMisconductBeforeSeal(snapshot));
-    if (!snapshot.count().shares().isEmpty()) {
+    if (!snapshot.count().equals(Count.INITIAL)) {
       misconduct.addAll(ResultVerifier.listMisconduct(snapshot, checkDecryption(snapshot)));
     }
     return Misconduct.sortByLogIndex(misconduct);

@@ -130,7 +130,8 @@ class ManifestTest {
                 true,
                 0,
                 true,
-                true));
+                true,
+                false));
     assertThat(Timeouts.DEFAULT.withMinimumTickGap()).isEqualTo(Timeouts.DEFAULT);
   }
 
@@ -180,7 +181,8 @@ class ManifestTest {
                 false,
                 0,
                 false,
-                false));
+                false,
+                true));
     assertRefused(
         builder -> builder.setTimeouts(timeouts), "maximum_tick_gap_ms is 3000, expected 13000");
   }

@@ -5,6 +5,8 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.SortedMap;
+import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Function;
 import java.util.function.UnaryOperator;
@@ -15,9 +17,11 @@ import org.mixvote.crypto.bayergroth.Shuffler;
 import org.mixvote.crypto.bayergroth.StepProver;
 import org.mixvote.crypto.decryption.AggregateShare;
 import org.mixvote.crypto.decryption.AuthoredShare;
+import org.mixvote.crypto.decryption.LagrangeCombination;
 import org.mixvote.crypto.decryption.ThresholdDecryption;
 import org.mixvote.crypto.dkg.ShareRecipient;
 import org.mixvote.crypto.elgamal.CiphertextList;
+import org.mixvote.crypto.elgamal.ListHandle;
 import org.mixvote.crypto.records.RecordCodec;
 import org.mixvote.crypto.records.RecordSource;
 import org.mixvote.crypto.secret.SecretSeed;
@@ -226,6 +230,26 @@ public final class ProvingTrustees implements BlobReader {
     List<PointArray> segments = new ArrayList<>();
     decryption.hashShard(shardIndex).combineShares(committees, segments::add);
     return PointArray.concatenate(segments);
+  }
+
+  /** Posts each shard's plaintexts from the shares of {@code authors}, which stay off the board. */
+  public void postPlaintextsWithoutShares(List<TrusteeId> authors) {
+    ElectionSnapshot snapshot = driver.getSnapshot();
+    ListHandle sealedList = verifier.getList(snapshot, getSealedListHash());
+    for (int index = 0; index < snapshot.getShards().size(); index++) {
+      CiphertextList shard = sealedList.readRange(snapshot.getShards().get(index));
+      List<SortedMap<Integer, PointArray>> committees = List.of(new TreeMap<>(), new TreeMap<>());
+      for (TrusteeId author : authors) {
+        committees
+            .get(author.isMixer() ? 0 : 1)
+            .put(author.index(), shard.first().multiply(recoverKeyShare(author)));
+      }
+      PointArray plaintexts = LagrangeCombination.combineShares(shard.second(), committees);
+      driver.postMessage(
+          TrusteeId.ofReplica(index),
+          new PlaintextsMessage(
+              getSealedListHash(), index, storeRecords(RecordCodec.encodePoints(plaintexts))));
+    }
   }
 
   /** Posts what {@code encoder} makes of a shard's plaintexts. */

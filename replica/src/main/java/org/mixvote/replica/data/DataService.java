@@ -26,6 +26,8 @@ import org.mixvote.tlog.checkpoint.CertifiedCheckpoint;
 import org.mixvote.transport.http.Router;
 import org.mixvote.trustee.relay.Announcements;
 import org.mixvote.trustee.relay.BlobRelay;
+import org.mixvote.trustee.slice.HttpSliceExchange;
+import org.mixvote.trustee.slice.SliceExchange;
 
 /** A replica's bulk data: it serves the log, and stores, serves, replicates and repairs blobs. */
 public final class DataService implements ReplicaBlobs, AutoCloseable {
@@ -41,6 +43,7 @@ public final class DataService implements ReplicaBlobs, AutoCloseable {
   private final BlobStore store;
   private final BoardConnection peers;
   private final BlobRelay relay;
+  private final HttpSliceExchange sliceExchange;
   private final BlobReader blobReader;
   private final BlobReplicator replicator;
   private final BlobCatchUp catchUp;
@@ -56,8 +59,10 @@ public final class DataService implements ReplicaBlobs, AutoCloseable {
       BlobStore store,
       BoardConnection peers,
       BlobUploadRoutes uploadRoutes,
-      BlobRelay relay) {
+      BlobRelay relay,
+      HttpSliceExchange sliceExchange) {
     this.relay = relay;
+    this.sliceExchange = sliceExchange;
     this.state = state;
     this.store = store;
     this.peers = peers;
@@ -92,7 +97,8 @@ public final class DataService implements ReplicaBlobs, AutoCloseable {
         store,
         BoardConnection.connectNode(vertx, manifest, addresses, key.getSigningKey()),
         uploadRoutes,
-        new BlobRelay(vertx, manifest, addresses, key, uploadRoutes));
+        new BlobRelay(vertx, manifest, addresses, key, uploadRoutes),
+        new HttpSliceExchange(vertx, manifest, addresses, key));
   }
 
   public void addPublicRoutes(Router router) {
@@ -105,6 +111,7 @@ public final class DataService implements ReplicaBlobs, AutoCloseable {
     logRoutes.addRoutes(router, nodeCapacity);
     downloadRoutes.addRoutes(router, nodeCapacity);
     uploadRoutes.addRoutes(router);
+    sliceExchange.addRoute(router);
   }
 
   /** Answers waiting followers and schedules the replication of new blobs. Does not block. */
@@ -154,6 +161,11 @@ public final class DataService implements ReplicaBlobs, AutoCloseable {
   }
 
   @Override
+  public SliceExchange getSliceExchange() {
+    return sliceExchange;
+  }
+
+  @Override
   public boolean hasLocalBlob(BlobReference reference) {
     try {
       // No acknowledgement covers the dimensions in the reference, so its author may have falsified
@@ -177,6 +189,7 @@ public final class DataService implements ReplicaBlobs, AutoCloseable {
   @Override
   public void close() {
     relay.close();
+    sliceExchange.close();
     catchUp.close();
     replicator.close();
     peers.close();

@@ -9,6 +9,7 @@ import org.mixvote.tlog.blob.BlobReader;
 import org.mixvote.tlog.blob.BlobReference;
 import org.mixvote.tlog.blob.StoredBlob;
 import org.mixvote.trustee.relay.Announcements;
+import org.mixvote.trustee.slice.SliceExchange;
 
 /** The blob operations of a replica's own trustee. */
 public interface ReplicaBlobs {
@@ -29,6 +30,9 @@ public interface ReplicaBlobs {
 
   /** Stores {@code blob} on one replica. */
   CompletableFuture<?> sendBlob(int replicaIndex, Blob blob);
+
+  /** Returns the channel on which trustees decrypt a long list together. */
+  SliceExchange getSliceExchange();
 
   /** Tells whether the local store has every file of a blob, which the log need not name. */
   boolean hasLocalBlob(BlobReference reference);

@@ -23,6 +23,7 @@ import org.mixvote.tlog.merkle.NodeReader;
 import org.mixvote.trustee.board.BoardView;
 import org.mixvote.trustee.board.TrusteeBoard;
 import org.mixvote.trustee.relay.Announcements;
+import org.mixvote.trustee.slice.SliceExchange;
 
 /** The board as a replica's own trustee reaches it: only uploads cross the network. */
 public final class LocalBoard implements TrusteeBoard {
@@ -113,6 +114,11 @@ public final class LocalBoard implements TrusteeBoard {
   @Override
   public void previewOutput(TrusteeId successor, Hash outputHash) {
     // Only mixers have a predictable successor.
+  }
+
+  @Override
+  public SliceExchange getSliceExchange() {
+    return data.getSliceExchange();
   }
 
   @Override

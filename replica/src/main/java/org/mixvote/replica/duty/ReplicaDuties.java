@@ -96,6 +96,8 @@ public final class ReplicaDuties implements AutoCloseable {
         new OverdueDuty(context, board, policy),
         "combination",
         new CombinationDuty(context, receivedShares),
+        "slice-collection",
+        new SliceCollectionDuty(context, board),
         "plaintext-recovery",
         new PlaintextRecoveryDuty(context, receivedShares),
         "accusations",

@@ -60,20 +60,8 @@ class DecryptionDutyTest extends TrusteeFixture {
 
   @Test
   void falseShuffleThatTheBoardAcceptsAndSealsIsNeverDecrypted() throws Exception {
-    Interceptor cheater = getInterceptor(MIXERS.getLast());
-    cheater.inputFault = list -> new CiphertextList(list.first(), list.first());
-    cheater.isWithheld = ReadyMessage.class::isInstance;
-    startTrusteesExcept();
-    runVoting();
-    waitUntil(() -> getCascade().getAcceptedShuffles().size() == 3);
-    REPLICAS.forEach(this::stopTrustee);
-    cheater.isWithheld = _ -> false;
-    waitUntil(() -> getCascade().getPendingShuffle().isPresent());
+    sealFalseShuffle();
 
-    board.updateLog(
-        driver -> driver.decideReview(getCascade().getPendingShuffle().orElseThrow(), true));
-
-    assertThat(getCascade().getSealedListHash()).isPresent();
     for (TrusteeId mixer : MIXERS) {
       assertThat(awaitAlarm(mixer)).isEqualTo("verdict.disagreement");
       assertThat(getInterceptor(mixer).decryptionCount).hasValue(0);
@@ -241,13 +229,6 @@ class DecryptionDutyTest extends TrusteeFixture {
         claim.listHash(),
         claim.shardIndex(),
         board.storeBlob(BlobRecords.toBlob(RecordCodec.encodePoints(votes))));
-  }
-
-  private void expireTimeoutsUntilResult() throws InterruptedException {
-    for (int round = 0; round < 20 && board.getSnapshot().getOutcome().isEmpty(); round++) {
-      expireTimeout();
-      awaitNextViews();
-    }
   }
 
   private void assertNothingDecryptedAfterShuffles(int shuffleCount) throws InterruptedException {

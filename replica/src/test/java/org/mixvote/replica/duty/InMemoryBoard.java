@@ -26,6 +26,8 @@ import org.mixvote.tlog.blob.StoredBlob;
 import org.mixvote.tlog.checkpoint.CertifiedCheckpoint;
 import org.mixvote.tlog.merkle.MerkleHash;
 import org.mixvote.trustee.relay.Announcements;
+import org.mixvote.trustee.slice.SliceExchange;
+import org.mixvote.trustee.slice.SliceRequest;
 
 /** A board without consensus: it certifies each valid entry at once, on a clock that tests set. */
 final class InMemoryBoard {
@@ -39,6 +41,20 @@ final class InMemoryBoard {
 
   /** The received blobs that count as missing, because their latest read failed. */
   final Set<BlobReference> failedReads = ConcurrentHashMap.newKeySet();
+
+  /** Replaces the answers of {@code peer}. */
+  interface SliceFault {
+    CompletableFuture<byte[]> apply(
+        TrusteeId peer, SliceRequest request, CompletableFuture<byte[]> answer);
+  }
+
+  volatile SliceFault sliceFault = (_, _, answer) -> answer;
+
+  /** Unless a test lowers this, no list is decrypted in slices. */
+  volatile int minimumSlicedBallotCount = Integer.MAX_VALUE;
+
+  private final Map<TrusteeId, CompletableFuture<SliceExchange.Handler>> sliceHandlers =
+      new ConcurrentHashMap<>();
 
   InMemoryBoard(TestElection election) {
     this.election = election;
@@ -86,6 +102,10 @@ final class InMemoryBoard {
     blobs.remove(reference);
   }
 
+  boolean hasReceivedBlobs() {
+    return receivedBlobs.values().stream().anyMatch(received -> !received.isEmpty());
+  }
+
   void deleteReceivedBlobs() {
     receivedBlobs.values().forEach(Map::clear);
   }
@@ -128,11 +148,46 @@ final class InMemoryBoard {
     return receivedBlobs.computeIfAbsent(trustee, _ -> new ConcurrentHashMap<>());
   }
 
+  /** Completes when {@code trustee} releases the slices of its share. */
+  CompletableFuture<SliceExchange.Handler> getSliceHandler(TrusteeId trustee) {
+    return sliceHandlers.computeIfAbsent(trustee, _ -> new CompletableFuture<>());
+  }
+
+  private final class TrusteeSlices implements SliceExchange {
+    private final TrusteeId self;
+
+    TrusteeSlices(TrusteeId self) {
+      this.self = self;
+    }
+
+    @Override
+    public int getMinimumBallotCount() {
+      return minimumSlicedBallotCount;
+    }
+
+    @Override
+    public void serveRequests(Hash listHash, Handler handler) {
+      getSliceHandler(self).complete(handler);
+    }
+
+    @Override
+    public CompletableFuture<byte[]> sendRequest(
+        TrusteeId peer, SliceRequest request, int maximumByteCount) {
+      return sliceFault.apply(
+          peer,
+          request,
+          getSliceHandler(peer).thenCompose(handler -> handler.handleRequest(self, request)));
+    }
+  }
+
   /** Only its recipient can read a blob that was sent off the board. */
   private final class TrusteeBlobs implements ReplicaBlobs {
     private final Map<BlobReference, Blob> received;
 
+    private final SliceExchange sliceExchange;
+
     TrusteeBlobs(TrusteeId trustee) {
+      sliceExchange = new TrusteeSlices(trustee);
       received = getReceivedBlobs(trustee);
     }
 
@@ -167,6 +222,11 @@ final class InMemoryBoard {
 
     @Override
     public void announceSeed(Hash seed) {}
+
+    @Override
+    public SliceExchange getSliceExchange() {
+      return sliceExchange;
+    }
 
     @Override
     public boolean hasLocalBlob(BlobReference reference) {

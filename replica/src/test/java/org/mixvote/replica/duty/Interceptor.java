@@ -28,6 +28,7 @@ import org.mixvote.election.participant.TrusteeId;
 import org.mixvote.election.state.cascade.Lease;
 import org.mixvote.election.state.ceremony.Ceremony;
 import org.mixvote.math.Point;
+import org.mixvote.math.PointArray;
 import org.mixvote.tlog.blob.Blob;
 import org.mixvote.tlog.blob.BlobReader;
 import org.mixvote.tlog.blob.BlobReference;
@@ -41,6 +42,7 @@ import org.mixvote.trustee.prover.ShuffleSecrets;
 import org.mixvote.trustee.prover.TrusteeProver;
 import org.mixvote.trustee.relay.Announcements;
 import org.mixvote.trustee.relay.BlobRelay;
+import org.mixvote.trustee.slice.SliceExchange;
 
 /** Records what one trustee computes and sends, and applies the faults that a test sets. */
 final class Interceptor {
@@ -55,6 +57,7 @@ final class Interceptor {
   volatile Optional<BlobReference> announcedOutput = Optional.empty();
   volatile Optional<BlobRelay> relay = Optional.empty();
   volatile UnaryOperator<BlobReader> readerDecorator = UnaryOperator.identity();
+
   volatile BooleanSupplier isTransferFailing = () -> false;
   volatile CompletableFuture<?> uploadRelease = CompletableFuture.allOf();
   volatile CompletableFuture<?> shardRelease = CompletableFuture.allOf();
@@ -140,6 +143,11 @@ final class Interceptor {
     }
 
     @Override
+    public SliceExchange getSliceExchange() {
+      return board.getSliceExchange();
+    }
+
+    @Override
     public Hash readRoot(long size, CertifiedCheckpoint checkpoint) throws IOException {
       return board.readRoot(size, checkpoint);
     }
@@ -199,11 +207,17 @@ final class Interceptor {
     }
 
     @Override
-    public Optional<ProvenShare> createDecryptionShare(
-        Ceremony ceremony, ListHandle sealedList, IndexRange shard) {
+    public Optional<PointArray> computeSharePoints(
+        Ceremony ceremony, ListHandle list, IndexRange range) {
       decryptionCount.incrementAndGet();
-      return prover.createDecryptionShare(
-          ceremony, shareInputFault.apply(sealedList.readAll()), shard);
+      return prover.computeSharePoints(ceremony, shareInputFault.apply(list.readAll()), range);
+    }
+
+    @Override
+    public ProvenShare proveShare(
+        Ceremony ceremony, ListHandle sealedList, IndexRange shard, RecordSource points) {
+      return prover.proveShare(
+          ceremony, shareInputFault.apply(sealedList.readAll()), shard, points);
     }
 
     @Override

@@ -15,7 +15,6 @@ import org.mixvote.crypto.records.RecordSource;
 import org.mixvote.election.entry.ReadyMessage;
 import org.mixvote.election.entry.ShuffleMessage;
 import org.mixvote.election.entry.TrusteeMessage;
-import org.mixvote.election.manifest.RuleSettings;
 import org.mixvote.election.participant.TrusteeId;
 import org.mixvote.election.state.cascade.CascadeStatus;
 import org.mixvote.election.testing.ElectionDriver;
@@ -180,16 +179,6 @@ class SaltedShuffleDutyTest extends TrusteeFixture {
 
     assertThat(awaitAlarm(MIXER)).isEqualTo("trustee.recomputation");
     assertThat(interceptor.uploads).hasSize(uploadCount.get());
-  }
-
-  private void selectRules(RuleSettings settings) {
-    election =
-        new TestElection(
-            4,
-            4,
-            13,
-            builder -> builder.setTimeouts(MANIFEST.getTimeouts()).setRuleSettings(settings));
-    board = new InMemoryBoard(election);
   }
 
   private TrusteeMessage loseBlobs(TrusteeMessage message) {

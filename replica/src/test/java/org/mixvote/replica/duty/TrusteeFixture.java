@@ -18,8 +18,11 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.io.TempDir;
 import org.mixvote.common.VerificationException;
+import org.mixvote.crypto.elgamal.CiphertextList;
+import org.mixvote.election.entry.ReadyMessage;
 import org.mixvote.election.manifest.Committee;
 import org.mixvote.election.manifest.Manifest;
+import org.mixvote.election.manifest.RuleSettings;
 import org.mixvote.election.manifest.Timeouts;
 import org.mixvote.election.participant.TrusteeId;
 import org.mixvote.election.result.QuestionTally;
@@ -72,6 +75,16 @@ abstract class TrusteeFixture {
   @AfterEach
   void stopTrustees() {
     trustees.values().forEach(Trustee::close);
+  }
+
+  void selectRules(RuleSettings settings) {
+    election =
+        new TestElection(
+            4,
+            4,
+            13,
+            builder -> builder.setTimeouts(MANIFEST.getTimeouts()).setRuleSettings(settings));
+    board = new InMemoryBoard(election);
   }
 
   Interceptor getInterceptor(TrusteeId trustee) {
@@ -141,6 +154,31 @@ abstract class TrusteeFixture {
 
   void expireTimeout() {
     board.updateLog(driver -> driver.advanceUptime(BOARD_TIMEOUT_MS));
+  }
+
+  void expireTimeoutsUntilResult() throws InterruptedException {
+    for (int round = 0; round < 20 && board.getSnapshot().getOutcome().isEmpty(); round++) {
+      expireTimeout();
+      awaitNextViews();
+    }
+  }
+
+  /** Runs the election until the board has accepted a false shuffle of the last mixer. */
+  void sealFalseShuffle() throws IOException, InterruptedException {
+    Interceptor cheater = getInterceptor(MIXERS.getLast());
+    cheater.inputFault = list -> new CiphertextList(list.first(), list.first());
+    cheater.isWithheld = ReadyMessage.class::isInstance;
+    startTrusteesExcept();
+    runVoting();
+    waitUntil(() -> getCascade().getAcceptedShuffles().size() == 3);
+    REPLICAS.forEach(this::stopTrustee);
+    cheater.isWithheld = _ -> false;
+    waitUntil(() -> getCascade().getPendingShuffle().isPresent());
+
+    board.updateLog(
+        driver -> driver.decideReview(getCascade().getPendingShuffle().orElseThrow(), true));
+
+    assertThat(getCascade().getSealedListHash()).isPresent();
   }
 
   /** Ends both steps of the mixers' ceremony at its floor. */

@@ -73,6 +73,11 @@ final class TrusteeChecker {
       return;
     }
     String inputHash = event.path("input_hash").asText();
+    if (event.path("kind").asText().equals("slices")) {
+      checkDecryption(inputHash, logSize);
+      checkVerification(event);
+      return;
+    }
     String blobId = event.required("blob_id").asText();
     switch (event.required("purpose").asText()) {
       case "decryption_share" -> {

@@ -11,6 +11,7 @@ import java.util.SequencedMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
+import org.mixvote.common.Hash;
 import org.mixvote.crypto.decryption.ProvenShare;
 import org.mixvote.crypto.dkg.Complaint;
 import org.mixvote.crypto.dkg.Deal;
@@ -34,6 +35,7 @@ import org.mixvote.testkit.fault.FaultMode;
 import org.mixvote.tlog.blob.Blob;
 import org.mixvote.transport.Futures;
 import org.mixvote.trustee.prover.ShuffleDraft;
+import org.mixvote.trustee.slice.SliceExchange;
 
 /** Falsifies or adds entries, and confirms each cheat once the board has answered it. */
 final class CheatingBoard extends ForwardingBoard {
@@ -60,6 +62,12 @@ final class CheatingBoard extends ForwardingBoard {
     }
     return submitWithCheats(message, mode -> harness.findFault(mode).map(faults::add).orElse(false))
         .whenCompleteAsync((_, _) -> faults.forEach(harness::confirmFault), BLOCKING_EXECUTOR);
+  }
+
+  @Override
+  SliceExchange.Handler decorateSliceHandler(Hash listHash, SliceExchange.Handler handler) {
+    harness.findFault(FaultMode.INVALID_DECRYPTION_SHARE).ifPresent(harness::confirmFault);
+    return handler;
   }
 
   /** {@code selection} tells whether a mode is active, and if so counts it as applied. */

@@ -17,6 +17,7 @@ import org.mixvote.crypto.elgamal.Ciphertext;
 import org.mixvote.crypto.elgamal.CiphertextList;
 import org.mixvote.crypto.elgamal.ListHandle;
 import org.mixvote.crypto.records.IndexRange;
+import org.mixvote.crypto.records.RecordSource;
 import org.mixvote.crypto.shuffle.ShuffleFactors;
 import org.mixvote.election.entry.ShuffleMessage;
 import org.mixvote.election.manifest.Manifest;
@@ -32,6 +33,7 @@ import org.mixvote.election.verification.BayerGrothVerifier;
 import org.mixvote.election.verification.BlobRecords;
 import org.mixvote.election.verification.CascadeVerifier;
 import org.mixvote.math.Point;
+import org.mixvote.math.PointArray;
 import org.mixvote.math.Scalar;
 import org.mixvote.testkit.fault.Fault;
 import org.mixvote.testkit.fault.FaultMode;
@@ -133,17 +135,26 @@ final class CheatingProver extends ForwardingProver {
 
   /** An invalid share is consistently computed and proved, but with another key share. */
   @Override
-  public Optional<ProvenShare> createDecryptionShare(
-      Ceremony ceremony, ListHandle list, IndexRange shard) {
+  public Optional<PointArray> computeSharePoints(
+      Ceremony ceremony, ListHandle list, IndexRange range) {
+    return findFault(FaultMode.INVALID_DECRYPTION_SHARE).isPresent()
+        ? Optional.of(list.readPoints(ListHandle.Component.FIRST, range).multiply(deriveSecret()))
+        : delegate.computeSharePoints(ceremony, list, range);
+  }
+
+  @Override
+  public ProvenShare proveShare(
+      Ceremony ceremony, ListHandle list, IndexRange shard, RecordSource points) {
     Optional<Fault> fault = findFault(FaultMode.INVALID_DECRYPTION_SHARE);
     if (fault.isEmpty()) {
-      return delegate.createDecryptionShare(ceremony, list, shard);
+      return delegate.proveShare(ceremony, list, shard, points);
     }
     Hash authorContext = AuthorContexts.computeContext(context.getManifest(), context.getSelf());
+    // The fault may have begun after the points were computed.
     ProvenShare share =
         new ThresholdDecryption(list.readRange(shard)).createShare(authorContext, deriveSecret());
     faultsByBlobId.put(computeBlobId(share.share()), List.of(fault.get()));
-    return Optional.of(share);
+    return share;
   }
 
   /** Returns the faults that falsified {@code blob}. */

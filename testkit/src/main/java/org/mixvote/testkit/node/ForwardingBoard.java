@@ -14,6 +14,8 @@ import org.mixvote.tlog.checkpoint.CertifiedCheckpoint;
 import org.mixvote.trustee.board.BoardView;
 import org.mixvote.trustee.board.TrusteeBoard;
 import org.mixvote.trustee.relay.Announcements;
+import org.mixvote.trustee.slice.SliceExchange;
+import org.mixvote.trustee.slice.SliceRequest;
 
 /** The base of a node's board decorators. */
 abstract class ForwardingBoard implements TrusteeBoard {
@@ -74,6 +76,33 @@ abstract class ForwardingBoard implements TrusteeBoard {
   @Override
   public void previewOutput(TrusteeId successor, Hash outputHash) {
     delegate.previewOutput(successor, outputHash);
+  }
+
+  @Override
+  public SliceExchange getSliceExchange() {
+    SliceExchange exchange = delegate.getSliceExchange();
+    return new SliceExchange() {
+      @Override
+      public int getMinimumBallotCount() {
+        return exchange.getMinimumBallotCount();
+      }
+
+      @Override
+      public void serveRequests(Hash listHash, Handler handler) {
+        exchange.serveRequests(listHash, decorateSliceHandler(listHash, handler));
+      }
+
+      @Override
+      public CompletableFuture<byte[]> sendRequest(
+          TrusteeId peer, SliceRequest request, int maximumByteCount) {
+        return exchange.sendRequest(peer, request, maximumByteCount);
+      }
+    };
+  }
+
+  /** Is called before the trustee serves the slices of its share of the list {@code listHash}. */
+  SliceExchange.Handler decorateSliceHandler(Hash listHash, SliceExchange.Handler handler) {
+    return handler;
   }
 
   @Override

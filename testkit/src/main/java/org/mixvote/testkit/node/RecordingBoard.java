@@ -18,6 +18,7 @@ import org.mixvote.tlog.blob.Blob;
 import org.mixvote.tlog.blob.StoredBlob;
 import org.mixvote.trustee.board.BoardView;
 import org.mixvote.trustee.board.TrusteeBoard;
+import org.mixvote.trustee.slice.SliceExchange;
 
 /** Records every entry and blob before it leaves the trustee. */
 final class RecordingBoard extends ForwardingBoard {
@@ -51,6 +52,15 @@ final class RecordingBoard extends ForwardingBoard {
   public CompletableFuture<?> sendBlob(int replicaIndex, Blob blob) {
     recordBlob(blob);
     return delegate.sendBlob(replicaIndex, blob);
+  }
+
+  @Override
+  SliceExchange.Handler decorateSliceHandler(Hash listHash, SliceExchange.Handler handler) {
+    Map<String, Object> fields = createFields("slices");
+    fields.put("input_hash", listHash.toHex());
+    addShuffleMarkers(fields);
+    harness.recordSend(fields, null);
+    return handler;
   }
 
   private void recordBlob(Blob blob) {

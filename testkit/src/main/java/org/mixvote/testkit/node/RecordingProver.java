@@ -9,6 +9,7 @@ import org.mixvote.crypto.records.IndexRange;
 import org.mixvote.crypto.records.RecordSource;
 import org.mixvote.crypto.shuffle.ShuffleFactors;
 import org.mixvote.election.state.ceremony.Ceremony;
+import org.mixvote.math.PointArray;
 import org.mixvote.testkit.fault.Operation;
 import org.mixvote.trustee.prover.ShuffleDraft;
 import org.mixvote.trustee.prover.ShuffleSecrets;
@@ -45,18 +46,19 @@ final class RecordingProver extends ForwardingProver {
   }
 
   @Override
-  public Optional<ProvenShare> createDecryptionShare(
-      Ceremony ceremony, ListHandle list, IndexRange shard) {
-    Optional<ProvenShare> share = delegate.createDecryptionShare(ceremony, list, shard);
-    share.ifPresent(
-        proven ->
-            context.recordOrigin(
-                computeBlobId(proven.share()),
-                new NodeContext.BlobOrigin(
-                    Operation.DECRYPTION_SHARE,
-                    "decryption_share",
-                    computeBlobId(list.toRecords()),
-                    null)));
+  public Optional<PointArray> computeSharePoints(
+      Ceremony ceremony, ListHandle list, IndexRange range) {
+    return delegate.computeSharePoints(ceremony, list, range);
+  }
+
+  @Override
+  public ProvenShare proveShare(
+      Ceremony ceremony, ListHandle list, IndexRange shard, RecordSource points) {
+    ProvenShare share = delegate.proveShare(ceremony, list, shard, points);
+    context.recordOrigin(
+        computeBlobId(share.share()),
+        new NodeContext.BlobOrigin(
+            Operation.DECRYPTION_SHARE, "decryption_share", computeBlobId(list.toRecords()), null));
     return share;
   }
 }

@@ -3,6 +3,7 @@ package org.mixvote.testkit.node;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 import java.util.function.ToLongFunction;
+import org.mixvote.common.Hash;
 import org.mixvote.election.entry.ConfirmationMessage;
 import org.mixvote.election.entry.DealMessage;
 import org.mixvote.election.entry.DecryptionShareMessage;
@@ -18,6 +19,7 @@ import org.mixvote.testkit.fault.FaultPhase;
 import org.mixvote.tlog.blob.Blob;
 import org.mixvote.tlog.blob.StoredBlob;
 import org.mixvote.trustee.board.TrusteeBoard;
+import org.mixvote.trustee.slice.SliceExchange;
 
 /** Delays a trustee's output during a stall. It still posts {@code Ready}, so it takes leases. */
 final class StallingBoard extends ForwardingBoard {
@@ -48,6 +50,13 @@ final class StallingBoard extends ForwardingBoard {
     return sendAfterStall(
         StallingBoard::getBlobReleaseTimeMs,
         () -> delegate.sendBlob(replicaIndex, blob).thenApply(_ -> true));
+  }
+
+  @Override
+  SliceExchange.Handler decorateSliceHandler(Hash listHash, SliceExchange.Handler handler) {
+    return (sender, request) ->
+        sendAfterStall(
+            StallingBoard::getBlobReleaseTimeMs, () -> handler.handleRequest(sender, request));
   }
 
   private static long getBlobReleaseTimeMs(Fault stall) {

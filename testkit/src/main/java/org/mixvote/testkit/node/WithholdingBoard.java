@@ -6,6 +6,7 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.IntStream;
+import org.mixvote.common.Hash;
 import org.mixvote.election.entry.AggregateShareMessage;
 import org.mixvote.election.entry.ShuffleMessage;
 import org.mixvote.election.entry.TrusteeMessage;
@@ -16,6 +17,7 @@ import org.mixvote.tlog.LogIdentity;
 import org.mixvote.tlog.blob.Blob;
 import org.mixvote.tlog.blob.StoredBlob;
 import org.mixvote.trustee.board.TrusteeBoard;
+import org.mixvote.trustee.slice.SliceExchange;
 
 /** Skips uploads but submits their entries, with forged acknowledgements where those need any. */
 final class WithholdingBoard extends ForwardingBoard {
@@ -74,6 +76,15 @@ final class WithholdingBoard extends ForwardingBoard {
           CompletableFuture.failedFuture(new IOException("the aggregate share is withheld"));
       default -> delegate.submitMessage(message);
     };
+  }
+
+  @Override
+  SliceExchange.Handler decorateSliceHandler(Hash listHash, SliceExchange.Handler handler) {
+    harness.findFault(FaultMode.DECRYPTION_SHARE).ifPresent(harness::confirmFault);
+    return (sender, request) ->
+        harness.findFault(FaultMode.DECRYPTION_SHARE).isPresent()
+            ? new CompletableFuture<>()
+            : handler.handleRequest(sender, request);
   }
 
   /** Replaces a false claim with a real upload once the fault has ended. */

@@ -12,6 +12,7 @@ import org.mixvote.tlog.blob.BlobReference;
 import org.mixvote.tlog.blob.StoredBlob;
 import org.mixvote.tlog.checkpoint.CertifiedCheckpoint;
 import org.mixvote.trustee.relay.Announcements;
+import org.mixvote.trustee.slice.SliceExchange;
 
 /**
  * A trustee's only access to the board. Implementations are thread-safe. The trustee retries after
@@ -52,6 +53,9 @@ public interface TrusteeBoard extends BlobReader {
    * lease.
    */
   void previewOutput(TrusteeId successor, Hash outputHash);
+
+  /** Returns the channel on which trustees decrypt a long list together, off the board. */
+  SliceExchange getSliceExchange();
 
   /** Returns the root of the first {@code size} entries of the log of a view's checkpoint. */
   Hash readRoot(long size, CertifiedCheckpoint checkpoint) throws IOException;

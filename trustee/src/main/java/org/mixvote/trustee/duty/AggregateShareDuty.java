@@ -5,7 +5,6 @@ import java.util.HashMap;
 import java.util.Map;
 import java.util.Optional;
 import org.mixvote.common.Hash;
-import org.mixvote.crypto.decryption.AggregateDecryption;
 import org.mixvote.crypto.decryption.AggregateShare;
 import org.mixvote.election.entry.AggregateShareMessage;
 import org.mixvote.election.state.ElectionSnapshot;
@@ -53,10 +52,7 @@ public final class AggregateShareDuty implements Duty {
   }
 
   private Optional<AggregateShare> computeShare(ElectionSnapshot snapshot, PlaintextClaim claim) {
-    AggregateDecryption aggregate =
-        context.pipeline().getDecryptionChecker(snapshot).getAggregate(claim);
-    return context
-        .prover()
-        .createAggregateShare(snapshot.getCeremony(context.self().role()), aggregate);
+    return context.createAggregateShare(
+        context.pipeline().getDecryptionChecker(snapshot).getAggregate(claim));
   }
 }

@@ -10,21 +10,26 @@ import java.util.SortedMap;
 import java.util.TreeMap;
 import org.mixvote.crypto.decryption.ProvenShare;
 import org.mixvote.crypto.elgamal.ListHandle;
+import org.mixvote.crypto.records.IndexRange;
+import org.mixvote.crypto.records.RecordSource;
 import org.mixvote.election.entry.DecryptionShareMessage;
 import org.mixvote.election.entry.ShareShard;
 import org.mixvote.election.manifest.Manifest;
 import org.mixvote.election.state.ElectionSnapshot;
 import org.mixvote.election.state.ceremony.Ceremony;
 import org.mixvote.election.state.time.BoardClock;
+import org.mixvote.math.Parallelism;
 import org.mixvote.trustee.board.TrusteeBoard;
 import org.mixvote.trustee.pipeline.DecryptionChecker;
+import org.mixvote.trustee.slice.ShareSlices;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
  * Computes a decryption share of the sealed list, after verifying how that list came about. It logs
  * the proofs, and sends each shard to one replica after another until one of them has published its
- * plaintexts.
+ * plaintexts. The share of a long list is first served in slices, and its shards leave only if
+ * those yield no plaintexts.
  */
 public final class DecryptionDuty implements Duty {
   private static final Logger LOGGER = LoggerFactory.getLogger(DecryptionDuty.class);
@@ -35,10 +40,12 @@ public final class DecryptionDuty implements Duty {
   private final DutyContext context;
   private final LostBlobUploader uploader;
   private final SortedMap<Integer, ShardDelivery> deliveries = new TreeMap<>();
+  private final SlicedShare slicedShare;
   private boolean hasKeyShare = true;
 
   public DecryptionDuty(DutyContext context, TrusteeBoard board) {
     this.context = context;
+    this.slicedShare = new SlicedShare(context, board);
     this.uploader = new LostBlobUploader(context, board);
   }
 
@@ -47,6 +54,9 @@ public final class DecryptionDuty implements Duty {
     if (!context.mayDecrypt(snapshot) || !hasKeyShare) {
       deliveries.values().forEach(ShardDelivery::cancelUploads);
       deliveries.clear();
+      if (hasKeyShare && slicedShare.isEnabled(snapshot) && !slicedShare.computeEarly()) {
+        recordMissingKeyShare();
+      }
       return;
     }
     if (deliveries.size() < snapshot.getShards().size() && !computeShards(snapshot)) {
@@ -68,14 +78,32 @@ public final class DecryptionDuty implements Duty {
     StepTimer timer = context.startStep("decrypt", context.self());
     ListHandle sealedList = context.bindSealedList(snapshot);
     timer.endPhase("verify_cascade");
+    return slicedShare.isEnabled(snapshot)
+        ? computeSlicedShards(snapshot, sealedList, timer)
+        : computeAndSendShards(snapshot, sealedList, timer);
+  }
+
+  private boolean computeAndSendShards(
+      ElectionSnapshot snapshot, ListHandle sealedList, StepTimer timer)
+      throws InterruptedException {
+    Ceremony ceremony = snapshot.getCeremony(context.self().role());
     int shardCount = snapshot.getShards().size();
     while (deliveries.size() < shardCount) {
       // Trustees start at different shards, so that all replicas receive at the same rate.
       int shardIndex = (context.self().index() + deliveries.size()) % shardCount;
-      if (context.getNewestSnapshot().getOutcome().isPresent()
-          || !computeShard(snapshot, sealedList, shardIndex)) {
+      IndexRange shard = snapshot.getShards().get(shardIndex);
+      if (context.getNewestSnapshot().getOutcome().isPresent()) {
         return false;
       }
+      Optional<ProvenShare> share =
+          context.prover().createDecryptionShare(ceremony, sealedList, shard);
+      if (share.isEmpty()) {
+        recordMissingKeyShare();
+        return false;
+      }
+      ShardDelivery delivery = createDelivery(shardIndex, share.get());
+      delivery.sendToNextReplica(context.getNewestSnapshot().clock());
+      deliveries.put(shardIndex, delivery);
     }
     timer.endPhase("prove");
     long deadlineNanos = System.nanoTime() + UPLOAD_WAIT_TIMEOUT.toNanos();
@@ -86,24 +114,46 @@ public final class DecryptionDuty implements Duty {
     return true;
   }
 
-  private boolean computeShard(ElectionSnapshot snapshot, ListHandle sealedList, int shardIndex)
-      throws InterruptedException {
+  /** The result normally comes before the proofs, and no shard is ever sent. */
+  private boolean computeSlicedShards(
+      ElectionSnapshot snapshot, ListHandle sealedList, StepTimer timer) {
     Ceremony ceremony = snapshot.getCeremony(context.self().role());
-    Optional<ProvenShare> share =
-        context
-            .prover()
-            .createDecryptionShare(ceremony, sealedList, snapshot.getShards().get(shardIndex));
-    if (share.isEmpty()) {
-      LOGGER.error("{} cannot decrypt: it was dealt an invalid share", context.self());
-      hasKeyShare = false;
-      return false;
+    ShareSlices share = slicedShare.releaseShare(snapshot, sealedList);
+    while (!share.isComplete() && context.isDecrypting()) {
+      if (!Parallelism.callAtLowPriority(() -> slicedShare.computeNextSlice(share, sealedList))) {
+        recordMissingKeyShare();
+        return false;
+      }
     }
+    timer.endPhase("multiply");
+    List<IndexRange> shards = snapshot.getShards();
+    while (share.isComplete() && deliveries.size() < shards.size() && context.isDecrypting()) {
+      int shardIndex = deliveries.size();
+      RecordSource points = share.getShard(shardIndex);
+      ProvenShare proven =
+          Parallelism.callAtLowPriority(
+              () ->
+                  context
+                      .prover()
+                      .proveShare(ceremony, sealedList, shards.get(shardIndex), points));
+      deliveries.put(shardIndex, createDelivery(shardIndex, proven));
+    }
+    timer.endStep("prove");
+    return deliveries.size() == shards.size();
+  }
+
+  private ShardDelivery createDelivery(int shardIndex, ProvenShare share) {
+    ElectionSnapshot snapshot = context.getNewestSnapshot();
     int replicaCount = snapshot.manifest().getReplicas().size();
     ShardDelivery delivery =
-        new ShardDelivery(context.publisher(), replicaCount, shardIndex, share.get());
-    delivery.sendToNextReplica(context.getNewestSnapshot().clock());
-    deliveries.put(shardIndex, delivery);
-    return true;
+        new ShardDelivery(context.publisher(), replicaCount, shardIndex, share);
+    delivery.restartTimeout(snapshot.clock());
+    return delivery;
+  }
+
+  private void recordMissingKeyShare() {
+    LOGGER.error("{} cannot decrypt: it was dealt an invalid share", context.self());
+    hasKeyShare = false;
   }
 
   private void resendShards(ElectionSnapshot snapshot) throws InterruptedException {

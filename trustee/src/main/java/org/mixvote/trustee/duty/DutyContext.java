@@ -7,6 +7,8 @@ import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
+import org.mixvote.crypto.decryption.AggregateDecryption;
+import org.mixvote.crypto.decryption.AggregateShare;
 import org.mixvote.crypto.elgamal.ListHandle;
 import org.mixvote.crypto.records.RecordSource;
 import org.mixvote.election.participant.TrusteeId;
@@ -102,6 +104,16 @@ public record DutyContext(
   boolean mayDecrypt(ElectionSnapshot snapshot) {
     return snapshot.getPhase() == Phase.DECRYPTION
         && System.currentTimeMillis() >= snapshot.schedule().embargoTimeMs();
+  }
+
+  /** Tells whether this trustee is running and {@link #mayDecrypt} in the newest state. */
+  public boolean isDecrypting() {
+    return !publisher.isStopped() && mayDecrypt(getNewestSnapshot());
+  }
+
+  /** Returns empty if this trustee has no valid key share. */
+  public Optional<AggregateShare> createAggregateShare(AggregateDecryption aggregate) {
+    return prover.createAggregateShare(getNewestSnapshot().getCeremony(self.role()), aggregate);
   }
 
   /** Verifies the sealed list and durably makes it the only one that this trustee decrypts. */

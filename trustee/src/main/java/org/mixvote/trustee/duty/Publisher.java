@@ -98,6 +98,10 @@ public final class Publisher {
     return board.sendBlob(replicaIndex, blob);
   }
 
+  boolean isStopped() {
+    return isStopped.getAsBoolean();
+  }
+
   private void requireRunning() throws InterruptedException {
     if (isStopped.getAsBoolean()) {
       throw new InterruptedException("the trustee has stopped");

@@ -18,6 +18,9 @@ import org.mixvote.tlog.blob.Blob;
  * Sends one shard of a decryption share to the replica of its index, then to the following ones.
  */
 final class ShardDelivery {
+  /** A shard that was not sent at once waits this fraction of the timeout for its slices. */
+  private static final int FIRST_TIMEOUT_DIVISOR = 8;
+
   private final Publisher publisher;
   private final int replicaCount;
   private final Blob points;
@@ -66,9 +69,10 @@ final class ShardDelivery {
    */
   void resendShard(BoardClock clock, long timeoutMs, BooleanSupplier isNeeded)
       throws InterruptedException {
+    long delayMs = uploads.isEmpty() ? timeoutMs / FIRST_TIMEOUT_DIVISOR : timeoutMs;
     boolean isNextRecipientDue =
         newestUpload.isCompletedExceptionally()
-            || clock.uptimeMs() - timeoutStartUptimeMs >= timeoutMs;
+            || clock.uptimeMs() - timeoutStartUptimeMs >= delayMs;
     for (Map.Entry<Integer, CompletableFuture<?>> upload : uploads.entrySet()) {
       if (upload.getValue().isCompletedExceptionally() && isNeeded.getAsBoolean()) {
         var _ = upload.setValue(publisher.sendBlob(upload.getKey(), points));

@@ -12,7 +12,7 @@ import org.mixvote.tlog.blob.BlobReference;
 import org.mixvote.tlog.blob.StoredBlob;
 
 /** A blob in transit to the replicas. Closing abandons it unless a quorum has stored it. */
-final class Upload implements AutoCloseable {
+public final class Upload implements AutoCloseable {
   private static final long RECHECK_INTERVAL_MS = 100;
 
   private final DutyContext context;
@@ -25,12 +25,12 @@ final class Upload implements AutoCloseable {
     this.outcome = context.publisher().uploadBlob(blob);
   }
 
-  Upload(DutyContext context, RecordSource records) throws InterruptedException {
+  public Upload(DutyContext context, RecordSource records) throws InterruptedException {
     this(context, BlobRecords.toBlob(records));
   }
 
   /** Waits for a quorum of acknowledgements, for as long as the state allows this upload. */
-  StoredBlob awaitStorage() throws IOException, InterruptedException {
+  public StoredBlob awaitStorage() throws IOException, InterruptedException {
     return awaitStorage(() -> {});
   }
 

@@ -109,6 +109,7 @@ public final class Mixer implements AutoCloseable {
       Router router = new Router();
       monitor.addReportRoute(router);
       relay.addRoutes(router, decorator.relay());
+      board.getSliceExchange().addRoute(router);
       CheckpointRoute.addRoute(router, configuration.manifest(), trustee);
       LinkProbeRoute.addRoutes(router, configuration.manifest(), () -> hasClosed(trustee));
 

@@ -27,6 +27,7 @@ import org.mixvote.trustee.board.TrusteeBoard;
 import org.mixvote.trustee.board.ViewFeed;
 import org.mixvote.trustee.relay.Announcements;
 import org.mixvote.trustee.relay.BlobRelay;
+import org.mixvote.trustee.slice.HttpSliceExchange;
 import org.mixvote.trustee.storage.TrusteeDirectory;
 
 /** The board as a mixer reaches it: through the replicas' node listeners, trusting none of them. */
@@ -42,12 +43,14 @@ final class RemoteBoard implements TrusteeBoard, AutoCloseable {
   private final BoardConnection connection;
   private final BlobRelay relay;
   private final ChunkSpool spool;
+  private final HttpSliceExchange sliceExchange;
 
   RemoteBoard(Vertx vertx, MixerConfiguration configuration, BlobRelay relay, ChunkSpool spool) {
     this.spool = spool;
     this.relay = relay;
     manifest = configuration.manifest();
     key = configuration.key();
+    sliceExchange = new HttpSliceExchange(vertx, manifest, configuration.addresses(), key);
     // Long enough for every Byzantine leader in turn to censor the entry.
     submissionTimeout =
         Duration.ofMillis(manifest.getTimeouts().censorshipTimeoutMs())
@@ -121,6 +124,11 @@ final class RemoteBoard implements TrusteeBoard, AutoCloseable {
   }
 
   @Override
+  public HttpSliceExchange getSliceExchange() {
+    return sliceExchange;
+  }
+
+  @Override
   public Hash readRoot(long size, CertifiedCheckpoint checkpoint) throws IOException {
     return connection.getSource().readRoot(size, checkpoint);
   }
@@ -128,6 +136,7 @@ final class RemoteBoard implements TrusteeBoard, AutoCloseable {
   @Override
   public void close() {
 
+    sliceExchange.close();
     connection.close();
   }
 

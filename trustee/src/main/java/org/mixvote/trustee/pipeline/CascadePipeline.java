@@ -95,6 +95,14 @@ public final class CascadePipeline implements CascadeChecker {
     return steps.hasDecodingCapacity();
   }
 
+  /** Returns the output of the newest lease, if it is in memory and has no known defect. */
+  public Optional<DecodedOutput> findNewestOutput() {
+    return steps
+        .findNewestStep()
+        .filter(step -> !step.hasDefect())
+        .flatMap(CascadeStep::findDecodedOutput);
+  }
+
   /** Returns the early work on the step of {@code lease}, which {@code snapshot} has granted. */
   public AnnouncedShuffle openAnnouncedShuffle(ElectionSnapshot snapshot, Lease lease) {
     recordSnapshot(snapshot);

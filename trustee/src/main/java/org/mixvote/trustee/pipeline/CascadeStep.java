@@ -100,6 +100,11 @@ final class CascadeStep {
     return decodeList(output, this::openRecords);
   }
 
+  Optional<DecodedOutput> findDecodedOutput() {
+    return Optional.ofNullable(output)
+        .map(decoded -> new DecodedOutput(decoded.reference().id(), decoded.list()));
+  }
+
   StepSums getSums() {
     return sums;
   }

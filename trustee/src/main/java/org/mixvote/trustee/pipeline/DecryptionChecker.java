@@ -71,9 +71,17 @@ public final class DecryptionChecker {
             claim -> checkClaim(snapshot, claim).flatMap(PlaintextFinding::defect).isPresent());
   }
 
-  /** Returns the tally, or nothing until every shard has proven plaintexts. */
+  /**
+   * Returns the tally, or nothing until every shard has proven plaintexts. It reads plaintexts
+   * while their aggregate shares are still being logged.
+   */
   public Optional<Tally> computeTally(ElectionSnapshot snapshot) {
-    return DecryptionVerifier.sumTallies(snapshot, claim -> checkClaim(snapshot, claim));
+    return DecryptionVerifier.sumTallies(
+        snapshot,
+        claim -> {
+          getClaimChecker(claim).summarizePlaintexts(snapshot, claim);
+          return checkClaim(snapshot, claim);
+        });
   }
 
   /** Tells whether a logged accusation proves that the share of {@code trustee} is invalid. */

@@ -3,6 +3,7 @@ package org.mixvote.trustee.pipeline;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.SequencedMap;
@@ -77,6 +78,10 @@ final class StepTable {
         .filter(step -> step.getLease().isCompletedBy(shuffle.entry()))
         .findFirst()
         .orElseThrow();
+  }
+
+  synchronized Optional<CascadeStep> findNewestStep() {
+    return Optional.ofNullable(steps.lastEntry()).map(Map.Entry::getValue);
   }
 
   synchronized boolean hasLaterLease(CascadeStep step) {

@@ -33,6 +33,7 @@ import org.mixvote.election.verification.AuthorContexts;
 import org.mixvote.election.verification.ProofVerifier;
 import org.mixvote.election.verification.TereliusWikstromVerifier;
 import org.mixvote.math.Point;
+import org.mixvote.math.PointArray;
 import org.mixvote.math.Scalar;
 
 /** Derives every secret from the key file, the election id and the log's first entry. */
@@ -103,13 +104,17 @@ public final class SeededProver implements TrusteeProver {
   }
 
   @Override
-  public Optional<ProvenShare> createDecryptionShare(
-      Ceremony ceremony, ListHandle sealedList, IndexRange shard) {
+  public Optional<PointArray> computeSharePoints(
+      Ceremony ceremony, ListHandle list, IndexRange range) {
     return recoverKeyShare(ceremony)
-        .map(
-            secret ->
-                new ThresholdDecryption(sealedList.readRange(shard))
-                    .createShare(authorContext, secret));
+        .map(secret -> list.readPoints(ListHandle.Component.FIRST, range).multiply(secret));
+  }
+
+  @Override
+  public ProvenShare proveShare(
+      Ceremony ceremony, ListHandle sealedList, IndexRange shard, RecordSource points) {
+    return new ThresholdDecryption(sealedList.readRange(shard))
+        .proveShare(authorContext, recoverKeyShare(ceremony).orElseThrow(), points);
   }
 
   @Override

@@ -58,6 +58,11 @@ public record Count(
     return hasThresholds(shares, manifest);
   }
 
+  /** Tells whether enough decryption shares are logged for the rules to admit plaintexts. */
+  public boolean admitsPlaintexts(Manifest manifest) {
+    return !manifest.getRules().requiresLoggedShares() || hasShareThresholds(manifest);
+  }
+
   /**
    * Tells whether every shard has plaintexts with each committee's threshold of aggregate shares.
    */
@@ -92,7 +97,7 @@ public record Count(
         DUPLICATE,
         () -> author + " has already posted plaintexts of shard " + shardIndex);
     rejectIf(
-        !hasShareThresholds(manifest),
+        !admitsPlaintexts(manifest),
         PREMATURE,
         () -> "a committee has logged fewer decryption shares than its threshold");
     PlaintextClaim claim = new PlaintextClaim(entry, List.of());
