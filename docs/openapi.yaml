@@ -285,6 +285,30 @@ paths:
       responses:
         "200": {$ref: "#/components/responses/Page"}
         default: {$ref: "#/components/responses/Failure"}
+  /complete.html:
+    get:
+      operationId: getCompleteVotingPage
+      tags: [display]
+      summary: Return the voting page with all its parts, for a local copy
+      description: Served only with `--serve-voting-page` or `--voting-page`.
+      responses:
+        "200": {$ref: "#/components/responses/Page"}
+        default: {$ref: "#/components/responses/Failure"}
+  /parts/{name}:
+    get:
+      operationId: getVotingPagePart
+      tags: [display]
+      summary: Return a script that the voting page loads on demand
+      description: Served only with `--serve-voting-page` or `--voting-page`.
+      parameters:
+        - {name: name, in: path, required: true, schema: {type: string}}
+      responses:
+        "200":
+          description: The script, whose hash the page holds.
+          content:
+            text/plain:
+              schema: {type: string}
+        default: {$ref: "#/components/responses/Failure"}
   /election.json:
     get:
       operationId: getPageConfiguration

@@ -19,7 +19,27 @@ with Node's Brotli at level 11.
 **Wrong guess.** Loading the other languages and the public page on demand was expected to reach 45 KB. It reaches 54 KB, or about 52 with Terser, and a German
 voter would load about 5 KB more. No variant that can show a receipt reaches the goal.
 
-**Decision.** The page stays one file, with Brotli, Terser and no ECDSA: 70 KB. A split would save an English voter 18 KB more, but the
-published hash would no longer cover a file that works alone, which is a voter's only defence against the host.
+**First decision.** The page stayed one file of 70 KB, because after a split the published hash would no longer cover a file that works alone.
 
-**What would reach the goal.** The split together with the browser's own Ed25519 (3 KB), which the oldest target browsers lack, and less code in the screens.
+## The split
+
+That objection has an answer: the published file stays complete, with each part in an element of its own. A host derives the core by removing those elements, and
+the core's content security policy has the hash of every part. So there is still one file to pin, package and hash.
+
+Brotli bytes, each row with those above. The first four have the script and the style sheet only, and the others the whole HTML.
+
+| Change | Bytes |
+| --- | --- |
+| Rollup; languages, checks and the public count in parts, with the texts that only they use | 51,712 |
+| `h()` in place of the JSX runtime | 51,498 |
+| No error messages, which the page never shows: the libraries' save 2,029, and the page's 706 | 48,763 |
+| The QR encoder in a part | 45,755 |
+| The HTML, the loader and the hashes; receipt files and the checks' texts in their part | 46,399 |
+| The page's own camel-case properties renamed; the public count's styles in its part; one copy of the icon | 44,795 |
+| Formats that only the public count uses in its part | 44,746 |
+
+**Costs.** A receipt's QR code now needs a tap, or every voter would load the encoder anyway. A German or French voter loads 50 KB, in one more request:
+without any texts the core is only 3.7 KB smaller, so every voter would then pay that request. The receipt check and the public count need the page's host once more.
+
+**Rejected.** Renaming the libraries' properties saves 0.4 KB more, but they read options by string, and in a trial build those no longer matched.
+`@noble/ed25519` compresses to 3.4 KB, no less than the code that it would replace. Brotli's mode and window change nothing.

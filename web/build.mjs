@@ -1,40 +1,25 @@
-// Builds dist/index.html, the whole voting page, and a compressed copy. The page's bytes depend
-// only on src/ and the lock file.
+// Builds dist/index.html, the complete voting page, whose bytes depend only on src/ and the lock
+// file. dist/index.html.br is what hosts serve: the same without the elements of its parts.
 import { createHash } from "node:crypto";
-import { mkdir, readFile, writeFile } from "node:fs/promises";
+import { mkdir, writeFile } from "node:fs/promises";
 import { brotliCompressSync } from "node:zlib";
-import { build } from "esbuild";
-import { minify } from "terser";
-
-async function bundleEntry(entryPoint) {
-  const { outputFiles } = await build({
-    entryPoints: [entryPoint],
-    bundle: true,
-    minify: true,
-    charset: "utf8",
-    loader: { ".svg": "dataurl" },
-    write: false,
-    target: ["es2022", "chrome103", "firefox100", "safari16"],
-  });
-  return outputFiles[0].text;
-}
+import { bundleEntry, bundleScript } from "./bundle-script.mjs";
 
 function formatHashSource(text) {
   return `'sha256-${createHash("sha256").update(text).digest("base64")}'`;
 }
 
-// Terser's names and inlining compress 3% better than esbuild's.
-const { code: script } = await minify(await bundleEntry("src/page/main.tsx"), {
-  ecma: 2020,
-  compress: { passes: 2 },
-});
+const parts = await bundleScript("src/page/main.tsx");
+const script = parts.get("main") + (await bundleEntry("src/page/loader.ts"));
+parts.delete("main");
 const style = await bundleEntry("src/page/styles/index.css");
-const icon = await readFile("src/page/icon.svg", "base64");
+// The same URL as in the style sheet compresses to a few bytes.
+const icon = /data:image\/svg\+xml,[^>]*viewBox="0 0 32 32".*?<\/svg>/.exec(style)[0];
 // A host narrows connect-src to the election's replicas with a header. VotingPage.java derives
 // that header from this policy, and expects connect-src to come last.
 const policy = [
   "default-src 'none'",
-  `script-src ${formatHashSource(script)}`,
+  `script-src ${[script, ...parts.values()].map(formatHashSource).join(" ")}`,
   `style-src ${formatHashSource(style)}`,
   "img-src data:",
   "base-uri 'none'",
@@ -44,7 +29,7 @@ const policy = [
 ].join("; ");
 
 await mkdir("dist", { recursive: true });
-const html = `<!doctype html>
+const formatPage = (partElements) => `<!doctype html>
 <html lang="en">
 <head>
 <meta charset="utf-8">
@@ -52,7 +37,7 @@ const html = `<!doctype html>
 <meta name="viewport" content="width=device-width, initial-scale=1">
 <meta name="referrer" content="no-referrer">
 <title>Online voting</title>
-<link rel="icon" href="data:image/svg+xml;base64,${icon}">
+<link rel="icon" href='${icon}'>
 <style>${style}</style>
 </head>
 <body>
@@ -62,9 +47,13 @@ const html = `<!doctype html>
 <p lang="fr">Cette page a besoin de JavaScript pour chiffrer votre bulletin.</p>
 </noscript>
 <div id="root"></div>
-<script>${script}</script>
+${partElements}<script>${script}</script>
 </body>
 </html>
 `;
-await writeFile("dist/index.html.br", brotliCompressSync(html));
-await writeFile("dist/index.html", html);
+// VotingPage.java finds the parts by this form.
+const partElements = [...parts].map(
+  ([name, code]) => `<script data-part="${name}">${code}</script>`,
+);
+await writeFile("dist/index.html.br", brotliCompressSync(formatPage("")));
+await writeFile("dist/index.html", formatPage(partElements.join("")));

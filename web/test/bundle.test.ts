@@ -8,7 +8,14 @@ import { test } from "node:test";
 function buildCopy(parentDirectory: string): Buffer {
   const directory = mkdtempSync(join(parentDirectory, "mixvote-bundle-"));
   try {
-    for (const name of ["src", "build.mjs", "package.json", "tsconfig.json"])
+    for (const name of [
+      "src",
+      "build.mjs",
+      "bundle-script.mjs",
+      "minify-chunks.mjs",
+      "package.json",
+      "tsconfig.json",
+    ])
       cpSync(name, join(directory, name), { recursive: true });
     symlinkSync(resolve("node_modules"), join(directory, "node_modules"));
     execFileSync(process.execPath, ["build.mjs"], { cwd: directory });

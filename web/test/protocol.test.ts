@@ -11,12 +11,8 @@ import { base64, hex, utf8ToBytes } from "../src/protocol/encoding";
 import { GENERATOR, tryDecodePoint } from "../src/protocol/group";
 import { decodeElection } from "../src/protocol/manifest";
 import { hashLeaf } from "../src/protocol/merkle";
-import {
-  computeTrackingCode,
-  decodeReceiptFile,
-  parseReceipt,
-  parseTrackingCode,
-} from "../src/protocol/receipt";
+import { computeTrackingCode, parseReceipt, parseTrackingCode } from "../src/protocol/receipt";
+import { decodeReceiptFile } from "../src/protocol/receipt-file";
 import { computeRollbackNonce } from "../src/protocol/rollback";
 import { contradictsReceipt, decodeStatement } from "../src/protocol/statement";
 import vectors from "./client-vectors.json";

@@ -1,7 +1,7 @@
 import assert from "node:assert/strict";
 import { test } from "node:test";
 import { readReceiptFile } from "../src/page/check/receipt-file";
-import { decodeReceiptFile } from "../src/protocol/receipt";
+import { decodeReceiptFile } from "../src/protocol/receipt-file";
 import { MockBoard } from "./mock/board";
 
 const board = new MockBoard();

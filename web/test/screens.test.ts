@@ -5,6 +5,7 @@ import { serveSite, type SiteTest } from "./mock/site";
 import { registerCheckingTests } from "./screens/checking";
 import { registerCorrectionTests } from "./screens/corrections";
 import { registerOrderTests } from "./screens/orders";
+import { registerPartTests } from "./screens/parts";
 import { registerSendingTests } from "./screens/sending";
 import { registerSessionTests } from "./screens/sessions";
 import { registerWatchingTests } from "./screens/watching";
@@ -19,4 +20,5 @@ void describe("voting page with a mock board", async () => {
   registerWatchingTests(testSite);
   registerCorrectionTests(testSite);
   registerOrderTests(testSite);
+  registerPartTests(testSite);
 });

@@ -1,16 +1,17 @@
 import { useLayoutEffect, useMemo, useRef, useState } from "preact/hooks";
 import { Board } from "../client/board";
+import { waitFor } from "../client/http";
 import { ReplicaPool } from "../client/replicas";
 import { hex, utf8ToBytes } from "../protocol/encoding";
+import { deferComponent } from "./components/deferred";
 import { Heading, Outcome } from "./components/layout";
 import { useTask } from "./components/use-task";
 import { Frame } from "./frame";
 import { trackLink } from "./link-expiry";
 import { buildFragment, type Connection, consumeFragment, resolveConnection } from "./location";
 import { SectionRouter } from "./section-router";
-import { SetupScreen } from "./setup-screen";
 import { loadLanguage, loadLetterLanguage, saveLanguage, saveLetterLanguage } from "./storage";
-import { getText, type MessageKey, selectLanguage } from "./text";
+import { getText, loadTexts, type MessageKey, selectLanguage } from "./text";
 
 const TRANSIENT_PROBLEMS: MessageKey[] = [
   "error.interrupted",
@@ -18,6 +19,8 @@ const TRANSIENT_PROBLEMS: MessageKey[] = [
   "error.unreachable",
 ];
 const RECONNECT_DELAY_MS = 10_000;
+const FIRST_TEXTS_TIMEOUT_MS = 3000;
+const SetupScreen = deferComponent(() => import("./check/forms"), "SetupScreen");
 
 async function openBoard(connection: Connection): Promise<Board> {
   const { electionId, replicaUrls, statusUrls, manifest = "", clockOffsetMs = 0 } = connection;
@@ -48,10 +51,20 @@ function ElectionPage({ parameters }: { parameters: URLSearchParams }) {
     const letterTag = parameters.get("lang");
     if (letterTag) saveLetterLanguage(letterTag);
   }, [parameters]);
-  useMemo(() => {
+  const [loadCount, setLoadCount] = useState(0);
+  const missingLanguage = useMemo(() => {
     preferredTag.current = loadLanguage() || loadLetterLanguage() || preferredTag.current;
-    selectLanguage([preferredTag.current, ...navigator.languages], election?.manifest);
-  }, [chosenLanguage, parameters, election]);
+    return selectLanguage([preferredTag.current, ...navigator.languages], election?.manifest);
+  }, [chosenLanguage, parameters, election, loadCount]);
+  // The first screen waits for its texts, but not for a host that fails to send them.
+  const [isFirstLoad, setIsFirstLoad] = useState(Boolean(missingLanguage));
+  useLayoutEffect(() => {
+    if (!missingLanguage) return;
+    setTimeout(() => setIsFirstLoad(false), FIRST_TEXTS_TIMEOUT_MS);
+    void loadTexts(missingLanguage)
+      .catch(() => waitFor(RECONNECT_DELAY_MS * (1 + Math.random())))
+      .then(() => setLoadCount((count) => count + 1));
+  }, [missingLanguage, chosenLanguage, loadCount]);
 
   function changeLanguage(tag: string): void {
     saveLanguage(tag);
@@ -86,6 +99,7 @@ function ElectionPage({ parameters }: { parameters: URLSearchParams }) {
     return <SectionRouter board={board} parameters={link} arrivalTimeMs={arrivalTimeMs} />;
   }
 
+  if (missingLanguage && isFirstLoad && loadCount === 0) return null;
   return (
     <Frame
       election={election}

@@ -1,15 +1,16 @@
 import { useMemo } from "preact/hooks";
 import type { Board } from "../client/board";
-import { CheckSection } from "./check/check-section";
-import { OpeningSection } from "./check/opening-section";
+import { deferComponent } from "./components/deferred";
 import { IdleWarning } from "./components/idle-warning";
 import { combineScannedCodes } from "./vote/scanned-codes";
 import { SendingBanner } from "./vote/sending-banner";
 import { VoteSection } from "./vote/vote-section";
 import { hasVoterData, type VoterEvent } from "./voter/state";
 import { useVoter } from "./voter/use-voter";
-import { WatchSection } from "./watch/watch-section";
 
+const CheckSection = deferComponent(() => import("./check/forms"), "CheckSection");
+const OpeningSection = deferComponent(() => import("./check/forms"), "OpeningSection");
+const WatchSection = deferComponent(() => import("./watch/watch-section"), "WatchSection");
 const SECTIONS = new Map(
   Object.entries({ check: CheckSection, test: OpeningSection, watch: WatchSection }),
 );

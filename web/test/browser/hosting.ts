@@ -41,10 +41,10 @@ export function registerHostingTests({ cluster, testInBrowser }: Fixture): void 
     page.on("request", (request) => requests.push(new URL(request.url())));
     const headers = (await page.goto(replicaUrls[0]!))!.headers();
     assert.equal(headers["content-encoding"], "br");
-    assert.ok(Number(headers["content-length"]) < 75_000);
+    assert.ok(Number(headers["content-length"]) <= 45_000);
     assert.match(
       headers["content-security-policy"]!,
-      /^default-src 'none'; script-src 'sha256-[^' ]+';/,
+      /^default-src 'none'; script-src( 'sha256-[^' ]+')+;/,
     );
     await page.goto("about:blank");
     await prepareBallot(page, { url: `${replicaUrls[0]}/${letterFragment}` });

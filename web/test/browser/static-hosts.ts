@@ -1,6 +1,6 @@
 /** The exported page on two static hosts, with a mirror of the status, all in nginx. */
 import assert from "node:assert/strict";
-import { writeFile } from "node:fs/promises";
+import { rm, writeFile } from "node:fs/promises";
 import { join } from "node:path";
 import { test } from "node:test";
 import { brotliCompressSync } from "node:zlib";
@@ -55,6 +55,7 @@ export function registerStaticHostTests({ cluster, testInBrowser }: Fixture): vo
         new Set([
           `${firstHost.origin}/`,
           `${firstHost.origin}/election.json`,
+          `${firstHost.origin}/parts/watch-section`,
           `${mirror.origin}/v1/signed-status`,
         ]),
       );
@@ -75,6 +76,9 @@ export function registerStaticHostTests({ cluster, testInBrowser }: Fixture): vo
 
       const verifyHost = () => runCommand(["page", "verify", secondHost.origin, pinnedId]);
       assert.match(await verifyHost(), /serves the expected page/);
+      await writeFile(join(pageDirectory, "parts/german"), "another part");
+      await rm(join(pageDirectory, "parts/german.gz"));
+      await assert.rejects(verifyHost(), /serves parts\/german with hash/);
       await writeFile(join(pageDirectory, "index.html.br"), brotliCompressSync("another page"));
       await assert.rejects(verifyHost(), /accept Brotli/);
     } finally {

@@ -131,6 +131,8 @@ export async function downloadFile(page: Page, name: string): Promise<string> {
 }
 
 export async function scanQrCode(page: Page): Promise<string> {
+  const showButton = page.locator(".code-card > button");
+  if (await showButton.isVisible()) await showButton.press("Enter");
   const { width, pixels } = await page
     .getByRole("img", { name: /QR/ })
     .evaluate((svg: SVGSVGElement) => {

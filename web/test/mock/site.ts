@@ -1,9 +1,18 @@
 /** Serves the page and a mock board to one browser profile, by intercepting all of its requests. */
+import { readFileSync } from "node:fs";
+import { brotliDecompressSync } from "node:zlib";
 import type { Page } from "playwright-core";
 import { hex } from "../../src/protocol/encoding";
 import { MockBoard } from "./board";
 
 export const BUNDLE_FILE = "dist/index.html";
+export const COMPRESSED_CORE_PAGE = readFileSync(`${BUNDLE_FILE}.br`);
+const CORE_PAGE = brotliDecompressSync(COMPRESSED_CORE_PAGE);
+const PARTS = new Map(
+  [
+    ...readFileSync(BUNDLE_FILE, "utf8").matchAll(/<script data-part="(.+?)">(.*?)<\/script>/gs),
+  ].map(([, name, code]) => [name, code]),
+);
 export const PAGE_URL = "http://localhost:8080/";
 
 export type Site = Awaited<ReturnType<typeof serveSite>>;
@@ -34,7 +43,9 @@ export async function serveSite(page: Page, board = new MockBoard()) {
   };
   await page.context().route(/^http/, async (route, request) => {
     const url = new URL(request.url());
-    if (url.pathname === "/") return route.fulfill({ path: BUNDLE_FILE });
+    if (url.pathname === "/") return route.fulfill({ contentType: "text/html", body: CORE_PAGE });
+    if (url.pathname.startsWith("/parts/"))
+      return route.fulfill({ body: PARTS.get(url.pathname.slice("/parts/".length)) });
     if (url.pathname === "/election.json")
       return route.fulfill({ json: { format_version: 1, election_id: electionId, replicas } });
     if (site.network === "losingRequests") return route.abort();

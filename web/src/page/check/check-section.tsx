@@ -3,12 +3,13 @@ import type { Board } from "../../client/board";
 import { checkReceipt } from "../../client/receipt-check";
 import { decodeBallot } from "../../protocol/ballot";
 import { MAXIMUM_RECEIPT_BYTE_COUNT, type Receipt, TRACKING_CODE } from "../../protocol/receipt";
-import { Field, TaskForm } from "../components/form";
+import { Field } from "../components/form";
 import { ActionButton, Heading } from "../components/layout";
 import { buildFragment, extractLinkedCode } from "../location";
 import { parseVoterNumber, Problem, requireValidCode } from "../problem";
 import type { SectionProperties } from "../section";
 import { getText } from "../text";
+import { TaskForm } from "./task-form";
 import { type CheckedReceipt, CheckResult } from "./check-result";
 import { readReceiptFile } from "./receipt-file";
 

@@ -9,12 +9,13 @@ import {
 import { VerificationError } from "../../protocol/encoding";
 import type { Election } from "../../protocol/manifest";
 import { AnswerList } from "../components/answer-list";
-import { Field, TaskForm } from "../components/form";
+import { Field } from "../components/form";
 import { CodeValue, Heading, Notice } from "../components/layout";
 import { extractLinkedCode } from "../location";
 import { parseInput, Problem, requireValidCode } from "../problem";
 import type { SectionProperties } from "../section";
 import { getText } from "../text";
+import { TaskForm } from "./task-form";
 import { FinishButton } from "../vote/final-screens";
 
 /** Only a code with a valid checksum can incriminate the first device. */

@@ -1,7 +1,8 @@
 import { decodeBallot } from "../../protocol/ballot";
 import { VerificationError } from "../../protocol/encoding";
 import type { Election } from "../../protocol/manifest";
-import { decodeReceiptFile, parseReceipt, type Receipt } from "../../protocol/receipt";
+import { parseReceipt, type Receipt } from "../../protocol/receipt";
+import { decodeReceiptFile } from "../../protocol/receipt-file";
 import { Problem } from "../problem";
 
 /** Returns the ballot's receipt in a file, or throws a problem that names the cause. */

@@ -4,7 +4,6 @@ import type { ReplicaPool } from "../../client/replicas";
 import type { Problem } from "../problem";
 import { getText, type MessageKey } from "../text";
 import { Notice } from "./layout";
-import { useTask } from "./use-task";
 import { WaitText } from "./wait-text";
 
 const FormProblem = createContext<Problem | undefined>(undefined);
@@ -23,25 +22,12 @@ export function ProblemNotice({ problem }: { problem: Problem }) {
   );
 }
 
-interface FormProperties {
+export interface FormProperties {
   submitLabel: MessageKey;
   /** The servers that a submission waits for. */
   replicas?: ReplicaPool;
   onSubmit(data: FormData): Promise<void> | void;
   children: ComponentChildren;
-}
-
-/** A form that tracks its own submission. */
-export function TaskForm({ onSubmit, ...properties }: FormProperties) {
-  const { runTask, clearProblem, ...task } = useTask();
-  return (
-    <Form
-      {...properties}
-      {...task}
-      onInput={clearProblem}
-      onSubmit={(data) => runTask(async () => onSubmit(data))}
-    />
-  );
 }
 
 /** Allows one submission at a time, and shows its problem beside the field that it names. */

@@ -1,9 +1,12 @@
-import { useMemo } from "preact/hooks";
-import { encode } from "uqr";
+import { useState } from "preact/hooks";
 import { hex } from "../../protocol/encoding";
 import type { Election } from "../../protocol/manifest";
 import { buildFragment, isLocalCopy } from "../location";
 import { getLanguage, getText } from "../text";
+import { deferComponent } from "./deferred";
+import { ActionButton } from "./layout";
+
+const QrImage = deferComponent(() => import("./qr-image"), "QrImage");
 
 const TARGETS = {
   tracking: { page: "check", name: "trackingCode" },
@@ -31,18 +34,9 @@ export function QrCode({
     lang: getLanguage(),
   });
   const text = isLocalCopy() ? code : location.origin + location.pathname + fragment;
-  const { data, size } = useMemo(() => encode(text, { border: 4 }), [text]);
-  const path = data
-    .flatMap((row, y) => row.map((isDark, x) => (isDark ? `M${x} ${y}h1v1h-1z` : "")))
-    .join("");
-  return (
-    <svg
-      class="qr-code"
-      viewBox={`0 0 ${size} ${size}`}
-      role="img"
-      aria-label={getText("qrCode", { name: getText(name) })}
-    >
-      <path d={path} />
-    </svg>
-  );
+  // Most voters scan no receipt, so they need not load the encoder.
+  const [isShown, setIsShown] = useState(type === "opening");
+  const label = getText("qrCode", { name: getText(name) });
+  if (isShown) return <QrImage text={text} label={label} />;
+  return <ActionButton isSecondary label="qrCode.show" onClick={() => setIsShown(true)} />;
 }

@@ -29,6 +29,7 @@ export const ENGLISH = {
     "The election’s service is interrupted. Your connection works, and saved ballots are safe. Try again in a few minutes.",
   "error.link":
     "This link is incomplete. Scan the QR code again, or type the address on your letter.",
+  "error.part": "This part of the page could not be loaded. Voting is not affected.",
   "setup.title": "Connect to an election",
   "setup.introduction":
     "This copy of the page is not tied to an election. Enter the details that the election office has published.",
@@ -95,6 +96,7 @@ export const ENGLISH = {
   "challenge.localCopy":
     "This QR code is not a link. Open your own checked copy of this page on the second device, and paste the code there.",
   qrCode: "QR code: {name}",
+  "qrCode.show": "Show as a QR code",
   "opening.title": "Open a test ballot",
   "opening.invalid":
     "This test code does not hold a valid ballot of this election. Do not vote on the first device, and tell the election office.",

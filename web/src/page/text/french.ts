@@ -31,6 +31,7 @@ export const FRENCH: typeof ENGLISH = {
     "Le service du scrutin est interrompu. Votre connexion fonctionne et les bulletins enregistrés sont en sécurité. Réessayez dans quelques minutes.",
   "error.link":
     "Ce lien est incomplet. Scannez à nouveau le code QR ou saisissez l’adresse figurant sur votre lettre.",
+  "error.part": "Cette partie de la page n’a pas pu être chargée. Le vote n’est pas affecté.",
   "setup.title": "Se connecter à un scrutin",
   "setup.introduction":
     "Cette copie de la page n’est liée à aucun scrutin. Saisissez les informations publiées par le bureau électoral.",
@@ -96,6 +97,7 @@ export const FRENCH: typeof ENGLISH = {
   "challenge.localCopy":
     "Ce code QR n’est pas un lien. Ouvrez votre propre copie vérifiée de cette page sur le second appareil et collez-y le code.",
   qrCode: "Code QR : {name}",
+  "qrCode.show": "Afficher le code QR",
   "opening.title": "Ouvrir un bulletin de test",
   "opening.invalid":
     "Ce code ne contient pas de bulletin valide pour ce scrutin. Ne votez pas sur le premier appareil et prévenez le bureau électoral.",

@@ -31,6 +31,8 @@ export const GERMAN: typeof ENGLISH = {
     "Der Dienst der Abstimmung ist unterbrochen. Ihre Verbindung funktioniert, und gespeicherte Stimmen sind sicher. Versuchen Sie es in einigen Minuten erneut.",
   "error.link":
     "Dieser Link ist unvollständig. Scannen Sie den QR-Code erneut oder geben Sie die Adresse aus Ihrem Brief ein.",
+  "error.part":
+    "Dieser Teil der Seite konnte nicht geladen werden. Die Stimmabgabe ist nicht betroffen.",
   "setup.title": "Mit einer Abstimmung verbinden",
   "setup.introduction":
     "Diese Kopie der Seite ist an keine Abstimmung gebunden. Geben Sie die vom Wahlamt veröffentlichten Angaben ein.",
@@ -97,6 +99,7 @@ export const GERMAN: typeof ENGLISH = {
   "challenge.localCopy":
     "Dieser QR-Code ist kein Link. Öffnen Sie auf dem zweiten Gerät Ihre eigene geprüfte Kopie dieser Seite und fügen Sie den Code dort ein.",
   qrCode: "QR-Code: {name}",
+  "qrCode.show": "Als QR-Code anzeigen",
   "opening.title": "Teststimme öffnen",
   "opening.invalid":
     "Dieser Testcode enthält keine gültige Stimme dieser Abstimmung. Stimmen Sie nicht auf dem ersten Gerät ab und melden Sie es dem Wahlamt.",

@@ -1,10 +1,15 @@
 /** The selected language, and text and numbers in it. */
 import type { LocalizedText, Manifest } from "../../protocol/manifest";
 import { ENGLISH } from "./english";
-import { FRENCH } from "./french";
-import { GERMAN } from "./german";
 
-const MESSAGES: Record<string, typeof ENGLISH> = { en: ENGLISH, de: GERMAN, fr: FRENCH };
+export type TextsByLanguage = Record<string, Partial<typeof ENGLISH>>;
+
+/** The built-in texts, as far as they are loaded. Each part of the page adds its own. */
+const MESSAGES: TextsByLanguage = { en: ENGLISH, de: {}, fr: {} };
+const pendingImports: Record<string, () => Promise<typeof ENGLISH>> = {
+  de: async () => (await import("./german")).GERMAN,
+  fr: async () => (await import("./french")).FRENCH,
+};
 const RIGHT_TO_LEFT_SCRIPT = /Adlm|Arab|Hebr|Mand|Nkoo|Rohg|Samr|Syrc|Thaa/;
 /** Right-to-left text would reverse the groups of a telephone number. */
 const GROUPED_NUMBER = /[+(]*\d[\d\s()./:-]*\d/g;
@@ -59,8 +64,24 @@ export function getLanguageName(tag: string): string {
   return name.replace(/^./u, (initial) => initial.toLocaleUpperCase(tag));
 }
 
-/** Selects the first of `preferredTags` that the page or the questions of `manifest` have. */
-export function selectLanguage(preferredTags: readonly string[], manifest?: Manifest): void {
+export function addTexts(textsByLanguage: TextsByLanguage = {}): void {
+  for (const [base, texts] of Object.entries(textsByLanguage))
+    Object.assign(MESSAGES[base]!, texts);
+}
+
+export async function loadTexts(base: string): Promise<void> {
+  addTexts({ [base]: (await pendingImports[base]?.()) ?? {} });
+  delete pendingImports[base];
+}
+
+/**
+ * Selects the first of `preferredTags` that the page or the questions of `manifest` have. If its
+ * texts need `loadTexts` first, the page's texts keep their language, and that one is returned.
+ */
+export function selectLanguage(
+  preferredTags: readonly string[],
+  manifest?: Manifest,
+): string | undefined {
   const manifestTags = manifest?.questions.flatMap(({ text }) => Object.keys(text)) ?? [];
   const translations = manifest?.presentation?.translations ?? {};
   manifestTags.push(...Object.keys(translations));
@@ -74,7 +95,9 @@ export function selectLanguage(preferredTags: readonly string[], manifest?: Mani
   // A translation replaces the built-in texts of its language.
   const findPageTag = (tag: string) =>
     findClosestTag(Object.keys(translations), tag) ?? findClosestTag(Object.keys(MESSAGES), tag);
-  pageLanguage = [...preferredTags, "en"].map(findPageTag).find(Boolean)!;
+  const pageTag = [...preferredTags, "en"].map(findPageTag).find(Boolean)!;
+  if (pendingImports[getBaseLanguage(pageTag)]) return getBaseLanguage(pageTag);
+  pageLanguage = pageTag;
   translatedTexts = translations[pageLanguage];
   isRightToLeft = RIGHT_TO_LEFT_SCRIPT.test(parseTag(pageLanguage)?.script ?? "");
   const regionalTag = [...navigator.languages, pageLanguage].find(
@@ -84,11 +107,12 @@ export function selectLanguage(preferredTags: readonly string[], manifest?: Mani
   locale = `${new Intl.Locale(regionalTag ?? "en", { numberingSystem: "latn", calendar: "gregory" })}`;
   document.documentElement.lang = pageLanguage;
   document.documentElement.dir = isRightToLeft ? "rtl" : "ltr";
+  return undefined;
 }
 
 export function getText(key: MessageKey, values: Record<string, string | number> = {}): string {
   const text =
-    translatedTexts?.[`page.${key}`] ?? (MESSAGES[getBaseLanguage(pageLanguage)] ?? ENGLISH)[key];
+    translatedTexts?.[`page.${key}`] ?? (MESSAGES[getBaseLanguage(pageLanguage)] ?? ENGLISH)[key]!;
   return text.replace(/\{(\w+)\}/g, (_, name: string) => {
     const value = (values[name] ?? "").toLocaleString(locale);
     return isRightToLeft ? `\u2068${value}\u2069` : value;
@@ -113,18 +137,6 @@ export function formatNumber(value: number): string {
   return value.toLocaleString(locale);
 }
 
-export function formatPercentage(ratio: number, digitCount = 1): string {
-  return ratio.toLocaleString(locale, { style: "percent", minimumFractionDigits: digitCount });
-}
-
-/** Adds the date unless it is that of `referenceTimeMs`. */
-export function formatTime(timeMs: number, referenceTimeMs: number): string {
-  const date = new Date(timeMs);
-  return date.toDateString() === new Date(referenceTimeMs).toDateString()
-    ? date.toLocaleTimeString(locale)
-    : formatDateTime(timeMs, true);
-}
-
 export function formatDateTime(timeMs: number, hasSeconds = false): string {
   return new Date(timeMs).toLocaleString(locale, {
     year: "numeric",
@@ -137,10 +149,6 @@ export function formatDateTime(timeMs: number, hasSeconds = false): string {
   });
 }
 
-export function formatAge(ageMs: number): string {
-  const format = new Intl.RelativeTimeFormat(locale);
-  const seconds = Math.floor(ageMs / 1000);
-  if (seconds < 120) return format.format(-seconds, "second");
-  if (seconds < 7200) return format.format(-Math.floor(seconds / 60), "minute");
-  return format.format(-Math.floor(seconds / 3600), "hour");
+export function getLocale(): string {
+  return locale;
 }

@@ -1,7 +1,7 @@
 import { useState } from "preact/hooks";
 import type { Election } from "../../protocol/manifest";
 import { computeTrackingCode } from "../../protocol/receipt";
-import { CheckOutcome } from "../check/check-result";
+import { CheckOutcome } from "../components/check-outcome";
 import { ActionButton, CopyButton, DownloadButton, Outcome } from "../components/layout";
 import { QrCode } from "../components/qr-code";
 import { describeSignatures, ReceiptDetails } from "../components/receipt-details";

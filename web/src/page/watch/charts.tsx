@@ -2,8 +2,9 @@ import type { Status } from "../../client/status";
 import { hex } from "../../protocol/encoding";
 import type { Election, Question } from "../../protocol/manifest";
 import { Card, DownloadButton } from "../components/layout";
-import { formatDateTime, formatNumber, formatPercentage, getText, localizeText } from "../text";
+import { formatDateTime, formatNumber, getText, localizeText } from "../text";
 import type { Claims } from "./claims";
+import { formatPercentage } from "./formats";
 
 const MAXIMUM_DIGIT_COUNT = 8;
 

@@ -2,7 +2,8 @@ import type { ComponentChildren } from "preact";
 import type { Status, TrusteeId } from "../../client/status";
 import type { Election, Identity } from "../../protocol/manifest";
 import { Card } from "../components/layout";
-import { formatTime, getText } from "../text";
+import { getText } from "../text";
+import { formatTime } from "./formats";
 
 const MAXIMUM_NAME_COUNT = 3;
 const CASCADE_TONES = {

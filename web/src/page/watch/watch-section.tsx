@@ -7,12 +7,14 @@ import { useClock } from "../components/use-clock";
 import { useStatusView } from "../components/use-status-view";
 import { explainFailure } from "../problem";
 import type { SectionProperties } from "../section";
-import { formatAge, formatDateTime, formatTime, getText, type MessageKey } from "../text";
+import { formatDateTime, getText, type MessageKey } from "../text";
 import { AuditCard } from "./audit-card";
 import { ResultCard, TurnoutCard } from "./charts";
 import { type Claims, parseClaims } from "./claims";
+import { formatAge, formatTime } from "./formats";
 import { FailureNotices, getSourceName, HealthCard } from "./health-card";
 import { CascadeCard, formatNames, isSameTrustee, OperatorCard } from "./trustees";
+import "../styles/watch.css";
 
 const STEP_NAMES: MessageKey[] = [
   "step.setup",

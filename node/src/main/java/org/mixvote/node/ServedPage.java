@@ -5,6 +5,7 @@ import java.io.IOException;
 import java.net.URI;
 import java.time.Duration;
 import java.util.Arrays;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
@@ -25,7 +26,7 @@ import org.mixvote.transport.http.Response;
  *
  * @param electionId from the {@code election.json} beside the page, if that names one
  */
-public record ServedPage(Hash pageHash, Optional<Hash> electionId) {
+public record ServedPage(Optional<Hash> electionId) {
   private static final Duration TIMEOUT = Duration.ofSeconds(30);
 
   /** Object stores answer 403 for an absent file. */
@@ -33,14 +34,25 @@ public record ServedPage(Hash pageHash, Optional<Hash> electionId) {
 
   private record HostConfiguration(@Nullable Hash electionId) {}
 
-  public static ServedPage fetchPage(URI pageUrl) throws IOException {
+  /**
+   * Fetches every file of {@code expectedPage}, and requires that the host serves the same bytes.
+   */
+  public static ServedPage verifyPage(URI pageUrl, VotingPage expectedPage) throws IOException {
     String path = pageUrl.getRawPath().isEmpty() ? "/" : pageUrl.getRawPath();
     String query = pageUrl.getRawQuery() == null ? "" : "?" + pageUrl.getRawQuery();
     Vertx vertx = VertxFactory.createVertx(1);
     try (HttpEndpoint host = HttpEndpoint.open(vertx, pageUrl.resolve("/"))) {
       byte[] page = fetchFile(host, path + query);
       requireEqualBrotliCopy(host, path + query, page);
-      return new ServedPage(Hash.compute(page), fetchElectionId(host, path));
+      requireHash("a page", page, expectedPage.computeCoreHash());
+      String directory = path.substring(0, path.lastIndexOf('/') + 1);
+      for (Map.Entry<String, byte[]> file : expectedPage.listOptionalFiles().entrySet()) {
+        requireHash(
+            file.getKey(),
+            fetchFile(host, directory + file.getKey()),
+            Hash.compute(file.getValue()));
+      }
+      return new ServedPage(fetchElectionId(host, directory + "election.json"));
     } catch (HttpStatusException refusal) {
       throw new IOException(pageUrl + ": " + refusal.getMessage(), refusal);
     } finally {
@@ -48,11 +60,12 @@ public record ServedPage(Hash pageHash, Optional<Hash> electionId) {
     }
   }
 
-  public void requireHash(Hash expectedHash) {
-    if (!pageHash.equals(expectedHash)) {
+  private static void requireHash(String name, byte[] bytes, Hash expectedHash) {
+    Hash hash = Hash.compute(bytes);
+    if (!hash.equals(expectedHash)) {
       throw new VerificationException(
           "page.hash",
-          "the host serves a page with hash %s, expected %s".formatted(pageHash, expectedHash));
+          "the host serves %s with hash %s, expected %s".formatted(name, hash, expectedHash));
     }
   }
 
@@ -82,9 +95,7 @@ public record ServedPage(Hash pageHash, Optional<Hash> electionId) {
     }
   }
 
-  private static Optional<Hash> fetchElectionId(HttpEndpoint host, String pagePath)
-      throws IOException {
-    String path = pagePath.substring(0, pagePath.lastIndexOf('/')) + "/election.json";
+  private static Optional<Hash> fetchElectionId(HttpEndpoint host, String path) throws IOException {
     try {
       return Optional.ofNullable(
           Json.decodeIgnoringUnknownKeys(fetchFile(host, path), HostConfiguration.class)

@@ -59,7 +59,8 @@ class OpenApiTest {
     Path page =
         Files.writeString(
             directory.resolve("index.html"),
-            "<meta http-equiv=\"Content-Security-Policy\" content=\"default-src 'none'; connect-src *\">");
+            "<meta http-equiv=\"Content-Security-Policy\" content=\"default-src 'none'; connect-src *\">"
+                + "<script data-part=\"extra\">run()</script>");
     local = new LocalElection(directory, 1);
     replica = local.startReplica(0, Optional.empty(), Optional.of(VotingPage.read(page)));
     local.startMixer();
@@ -137,9 +138,12 @@ class OpenApiTest {
             "getCheckpoint",
             "getVotingPage",
             "getVotingPageByName",
+            "getCompleteVotingPage",
             "getPageConfiguration")) {
       get(operationId, 200);
     }
+    get("getVotingPagePart", 200, "extra");
+    get("getVotingPagePart", 404, "other");
     TestElection defaultElection =
         new TestElection(
             4,

@@ -109,9 +109,9 @@ public final class PageCommand {
 
     @Override
     public Integer call() throws IOException {
-      Hash expectedHash = page.readPage().computeHash();
-      ServedPage served = ServedPage.fetchPage(BoardOptions.parseUrl(url));
-      served.requireHash(expectedHash);
+      VotingPage expectedPage = page.readPage();
+      Hash expectedHash = expectedPage.computeHash();
+      ServedPage served = ServedPage.verifyPage(BoardOptions.parseUrl(url), expectedPage);
       if (electionId != null) {
         served.requireElection(electionId);
       }

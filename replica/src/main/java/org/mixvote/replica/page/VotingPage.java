@@ -30,12 +30,16 @@ import org.mixvote.common.MalformedDataException;
 import org.mixvote.election.json.DocumentFiles;
 import org.mixvote.election.manifest.Manifest;
 import org.mixvote.transport.http.CompressedDocument;
+import org.mixvote.transport.http.HttpStatusException;
 import org.mixvote.transport.http.RequestLimit;
 import org.mixvote.transport.http.Response;
 import org.mixvote.transport.http.RouteHandler;
 import org.mixvote.transport.http.Router;
 
-/** The voting page's bundle: one HTML file, which is the same for every election. */
+/**
+ * The voting page's bundle: one HTML file, which is the same for every election. A host serves its
+ * core, which suffices to cast, and separately each part that the core may load.
+ */
 public final class VotingPage {
   public static final int MAXIMUM_BYTE_COUNT = 1 << 20;
 
@@ -45,18 +49,25 @@ public final class VotingPage {
   private static final Pattern HASH_SOURCE = Pattern.compile("'sha256-([^']+)'");
   private static final Pattern INLINE_ELEMENT =
       Pattern.compile("(?s)<(script|style)[^>]*>(.*?)</\\1>");
+  private static final Pattern PART_ELEMENT =
+      Pattern.compile("(?s)<script data-part=\"([a-z-]+)\">(.*?)</script>");
   private static final int MAXIMUM_REQUEST_COUNT = 4096;
   private static final int MAXIMUM_REQUEST_COUNT_PER_CLIENT = 64;
   private static final DateTimeFormatter DATE_FORMAT =
       DateTimeFormatter.ofPattern("EEE, dd MMM yyyy HH:mm:ss 'GMT'", Locale.US)
           .withZone(ZoneOffset.UTC);
   private static final String FILE_NAME = "index.html";
+  private static final String COMPLETE_FILE_NAME = "complete.html";
+  private static final String PART_DIRECTORY = "parts/";
+  private static final String CACHE_CONTROL = "private, no-cache, no-transform";
   private static final String BROTLI_SUFFIX = ".br";
 
   private record ServedConfiguration(
       List<URI> replicaUrls, CompressedDocument document, String policy) {}
 
   private final byte[] html;
+  private final byte[] core;
+  private final Map<String, byte[]> partsByPath = new TreeMap<>();
   private final CompressedDocument document;
   private final Optional<Response> brotliResponse;
   private final String policyWithoutConnectSources;
@@ -69,9 +80,14 @@ public final class VotingPage {
     }
     verifyInlineElements(new String(html, UTF_8), policy.group(1));
     this.html = html;
-    document = new CompressedDocument(createResponse(html));
+    Matcher parts = PART_ELEMENT.matcher(new String(html, UTF_8));
+    while (parts.find()) {
+      partsByPath.put(PART_DIRECTORY + parts.group(1), parts.group(2).getBytes(UTF_8));
+    }
+    core = parts.replaceAll("").getBytes(UTF_8);
+    document = new CompressedDocument(createResponse(core));
     brotliResponse =
-        readBrotliCopy(brotliFile, html)
+        readBrotliCopy(brotliFile, core)
             .map(
                 bytes ->
                     createResponse(bytes)
@@ -81,7 +97,7 @@ public final class VotingPage {
     policyWithoutConnectSources = policy.group(1);
   }
 
-  /** Also reads the compressed copy {@code FILE.br}, if it holds the same page. */
+  /** Also reads the compressed copy {@code FILE.br}, if it holds the same page's core. */
   public static VotingPage read(Path file) throws IOException {
     return DocumentFiles.readDocument(
         file, MAXIMUM_BYTE_COUNT, html -> new VotingPage(html, getBrotliFile(file)));
@@ -102,15 +118,28 @@ public final class VotingPage {
     return Hash.compute(html);
   }
 
+  /** Returns the hash of what a host serves as the page itself. */
+  public Hash computeCoreHash() {
+    return Hash.compute(core);
+  }
+
+  /** Returns the parts, and the complete page for a local copy, by their path beside the core. */
+  public Map<String, byte[]> listOptionalFiles() {
+    Map<String, byte[]> files = new TreeMap<>();
+    partsByPath.forEach((path, bytes) -> files.put(path, bytes.clone()));
+    if (!files.isEmpty()) {
+      files.put(COMPLETE_FILE_NAME, toBytes());
+    }
+    return files;
+  }
+
   /** Returns the files of a static host by name, each with its compressed copies. */
   public Map<String, byte[]> buildFiles(PageConfiguration configuration) {
-    Map<String, byte[]> files = new TreeMap<>();
-    Map.of(FILE_NAME, toBytes(), PageConfiguration.FILE_NAME, configuration.toJson())
-        .forEach(
-            (name, bytes) -> {
-              files.put(name, bytes);
-              files.put(name + ".gz", CompressedDocument.compressBytes(bytes));
-            });
+    Map<String, byte[]> files = listOptionalFiles();
+    files.put(FILE_NAME, core.clone());
+    files.put(PageConfiguration.FILE_NAME, configuration.toJson());
+    Map.copyOf(files)
+        .forEach((name, bytes) -> files.put(name + ".gz", CompressedDocument.compressBytes(bytes)));
     brotliResponse.ifPresent(
         response -> files.put(FILE_NAME + BROTLI_SUFFIX, response.getBody().clone()));
     return files;
@@ -150,7 +179,34 @@ public final class VotingPage {
     router
         .addGet("/", limit, pageHandler)
         .addGet("/index.html", limit, pageHandler)
-        .addGet("/election.json", limit, configurationHandler);
+        .addGet("/election.json", limit, configurationHandler)
+        .addGet("/" + COMPLETE_FILE_NAME, limit, createCompletePageHandler())
+        .addGet("/" + PART_DIRECTORY + ":name", limit, createPartHandler());
+  }
+
+  private RouteHandler createCompletePageHandler() {
+    CompressedDocument completePage =
+        new CompressedDocument(
+            createResponse(html).withHeader("content-disposition", "attachment"));
+    return request -> CompletableFuture.completedFuture(completePage.selectResponse(request));
+  }
+
+  private RouteHandler createPartHandler() {
+    Map<String, CompressedDocument> documents = new TreeMap<>();
+    partsByPath.forEach(
+        (path, bytes) ->
+            documents.put(
+                path,
+                new CompressedDocument(
+                    Response.of(200, "text/plain; charset=utf-8", bytes)
+                        .withHeader("cache-control", CACHE_CONTROL))));
+    return request -> {
+      CompressedDocument part = documents.get(PART_DIRECTORY + request.getPathParameter("name"));
+      if (part == null) {
+        throw new HttpStatusException(404, "not_found", "the voting page has no part of this name");
+      }
+      return CompletableFuture.completedFuture(part.selectResponse(request));
+    };
   }
 
   private ServedConfiguration buildConfiguration(Manifest manifest, List<URI> replicaUrls) {
@@ -166,7 +222,7 @@ public final class VotingPage {
   private static Response createResponse(byte[] body) {
     return Response.of(200, "text/html; charset=utf-8", body)
         .withHeader("cross-origin-opener-policy", "same-origin")
-        .withHeader("cache-control", "private, no-cache, no-transform");
+        .withHeader("cache-control", CACHE_CONTROL);
   }
 
   private static Path getBrotliFile(Path pageFile) {

@@ -1,8 +1,9 @@
-import { Field, TaskForm } from "./components/form";
-import { Heading } from "./components/layout";
-import { parseElectionId, parseReplicaUrls } from "./location";
-import { Problem } from "./problem";
-import { getText } from "./text";
+import { Field } from "../components/form";
+import { Heading } from "../components/layout";
+import { parseElectionId, parseReplicaUrls } from "../location";
+import { Problem } from "../problem";
+import { getText } from "../text";
+import { TaskForm } from "./task-form";
 
 async function openElection(data: FormData): Promise<void> {
   const electionId = parseElectionId(String(data.get("election")));
