@@ -41,14 +41,18 @@ class Step:
 
 
 def read_steps(paths):
-    """Returns the steps in `paths`, which are log files or directories with *.log and *.log.gz files."""
-    steps = []
+    return [parse_step(text) for text in read_events(paths, STEP_LINE)]
+
+
+def read_events(paths: list[Path], pattern: re.Pattern[str]) -> list[str]:
+    """Returns group 1 of each matching line in `paths`: log files, or directories with *.log and *.log.gz files."""
+    events = []
     for path in paths:
         for log_file in sorted([*path.rglob("*.log"), *path.rglob("*.log.gz")]) if path.is_dir() else [path]:
             open_file = gzip.open if log_file.suffix == ".gz" else open
             with open_file(log_file, "rt", encoding="utf-8", errors="replace") as lines:
-                steps += [parse_step(match[1]) for match in map(STEP_LINE.search, lines) if match]
-    return steps
+                events += [match[1] for match in map(pattern.search, lines) if match]
+    return events
 
 
 def parse_step(text):

@@ -9,15 +9,17 @@ import gzip
 import json
 import math
 import os
+import re
 import statistics
 import sys
 from collections.abc import Iterable
 from dataclasses import dataclass
 from pathlib import Path
 
-from cascade_timeline import Step, read_steps, select_steps
+from cascade_timeline import Step, read_events, read_steps, select_steps
 from machine_sampler import CPU_FIELDS
 
+FORECAST_LINE = re.compile(r"\bforecast (\{.*\})\s*$")
 GB = 1e9
 GIB = 2**30
 QUANTILE_HEADERS = ["Half", "90%", "Last"]
@@ -122,6 +124,26 @@ def print_durations(steps: list[Step], shuffles: list[Step]) -> None:
     print_table(["Duration in seconds", "Count", *QUANTILE_HEADERS, "Median phases in ms"], rows)
 
 
+def print_forecasts(trustees: list[Machine], close_time: float, outcome_time: float) -> None:
+    """Prints the replicas' forecasts after each of the first steps and every fifth one, beside the truth."""
+    forecasts_by_step: dict[int, list[dict]] = {}
+    for forecast in map(json.loads, read_events([trustee.directory for trustee in trustees], FORECAST_LINE)):
+        if forecast.get("result_time_ms"):
+            forecasts_by_step.setdefault(forecast["step_count"], []).append(forecast)
+    rows = []
+    for step_count, forecasts in sorted(forecasts_by_step.items()):
+        if step_count < 10 or step_count % 5 == 0:
+            time = statistics.median(forecast["time_ms"] / 1000 for forecast in forecasts)
+            result_times = [forecast["result_time_ms"] / 1000 for forecast in forecasts]
+            error = max((result_time - outcome_time for result_time in result_times), key=abs)
+            rows.append(
+                [step_count, len(forecasts), time - close_time, statistics.median(result_times) - close_time]
+                + [100 * error / (outcome_time - close_time), 100 * error / (outcome_time - time)]
+            )
+    headers = ["Forecast after step", "Replicas", "Seconds from the close", "Median close-to-tally"]
+    print_table([*headers, "Worst error, % of close-to-tally", "% of the remaining time"], rows)
+
+
 def print_resources(machines: list[Machine], periods: dict[str, tuple[float, float]]) -> None:
     rows, headers = [], []
     for title, (start, end) in periods.items():
@@ -219,6 +241,7 @@ def main() -> int:
     is_exact = check_results(machines, driver, schedule["tally"])
     print_phases(steps, trustees, shuffle_count, close_time)
     print_durations(steps, shuffles)
+    print_forecasts(trustees, close_time, outcome_time)
     casting = (close_time - schedule["close_time_ms"] / 1000, close_time)
     periods = {"Casting": casting, "Cascade": (close_time, seal_time), "Decryption": (seal_time, outcome_time)}
     print_resources(machines, periods)

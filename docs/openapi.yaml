@@ -308,6 +308,7 @@ paths:
           content:
             text/plain:
               schema: {type: string}
+        "404": {$ref: "#/components/responses/NotFound"}
         default: {$ref: "#/components/responses/Failure"}
   /election.json:
     get:
@@ -566,6 +567,21 @@ components:
         cascade: {type: array, items: {$ref: "#/components/schemas/CascadeStep"}}
         waiting: {$ref: "#/components/schemas/Waiting"}
         health: {$ref: "#/components/schemas/Health"}
+        forecast:
+          type: object
+          required: [step_count, blocked, deadlines]
+          properties:
+            result_time_ms: {$ref: "#/components/schemas/TimeMs"}
+            step_count: {$ref: "#/components/schemas/Count"}
+            blocked: {type: boolean}
+            deadlines:
+              type: array
+              items:
+                type: object
+                required: [node, time_ms]
+                properties:
+                  node: {$ref: "#/components/schemas/Node"}
+                  time_ms: {$ref: "#/components/schemas/TimeMs"}
         result: {$ref: "#/components/schemas/Result"}
     ReplicaStatus:
       type: object

@@ -38,6 +38,7 @@ import org.mixvote.replica.duty.LeasePolicy;
 import org.mixvote.replica.duty.LocalBoard;
 import org.mixvote.replica.duty.ReplicaDuties;
 import org.mixvote.replica.peer.PeerReplicas;
+import org.mixvote.replica.status.ForecastLog;
 import org.mixvote.replica.status.RecentSnapshots;
 import org.mixvote.replica.status.SignedStatusService;
 import org.mixvote.replica.status.StatusReporter;
@@ -212,11 +213,13 @@ public final class Replica implements AutoCloseable {
         FORK_CHECK_INTERVAL_MS, _ -> forkAlarm.recordObservations(monitor.collectObservations()));
     LeasePolicy leasePolicy = ReplicaDuties.createLeasePolicy(manifest);
     StatusReporter reporter =
-        new StatusReporter(
-            configuration.getReplicaIndex(),
-            turnoutHistory,
-            monitor,
-            leasePolicy::isAwaitedWhileAbsent);
+        new StatusReporter(configuration.getReplicaIndex(), turnoutHistory, monitor, leasePolicy);
+    ForecastLog forecastLog =
+        new ForecastLog(
+            manifest.requireTrustee(key),
+            snapshot -> reporter.buildForecast(snapshot, board.getStatus()),
+            Thread::startVirtualThread);
+    board.addCheckpointListener(_ -> forecastLog.recordSnapshot(state.getSnapshot()));
     PeerReplicas peers = new PeerReplicas(vertx, manifest, configuration.addresses(), key);
     resources.addResource(peers);
     ReplicaApi api = createApi(board, state, finalLog, forkAlarm, reporter, peers);

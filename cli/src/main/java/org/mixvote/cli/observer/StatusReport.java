@@ -10,6 +10,7 @@ import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.mixvote.cli.TallyText;
 import org.mixvote.client.status.ElectionStatus;
+import org.mixvote.client.status.Forecast;
 import org.mixvote.election.manifest.Manifest;
 import org.mixvote.election.participant.TrusteeId;
 import org.mixvote.election.state.ballots.RollChanges;
@@ -31,6 +32,7 @@ record StatusReport(Manifest manifest, ElectionStatus status) {
                 "Awaited", status.waiting().nodes().stream().map(ElectionStatus.Node::toTrustee))
             + formatRow("Since", formatPastTime(status.waiting().sinceTimeMs(), now))
             + formatRow("Next", status.waiting().nextStep())
+            + formatForecast()
             + formatRow(
                 "Polls",
                 formatTime(status.openTimeMs()) + " to " + formatTime(status.closeTimeMs()))
@@ -58,6 +60,38 @@ record StatusReport(Manifest manifest, ElectionStatus status) {
             + formatRow("Outcome", result.outcome())
             + "\n"
             + TallyText.formatTally(result.tally());
+  }
+
+  private String formatForecast() {
+    Forecast forecast = status.forecast();
+    if (forecast == null) {
+      return "";
+    }
+    return formatRow(
+            "Awaited until",
+            forecast.deadlines().stream()
+                .filter(deadline -> manifest.getTrustees().contains(deadline.node().toTrustee()))
+                .map(
+                    deadline ->
+                        "%s at the latest: %s"
+                            .formatted(
+                                formatTime(deadline.timeMs()),
+                                formatOperator(manifest, deadline.node().toTrustee())))
+                .collect(Collectors.joining("\n")))
+        + formatRow(
+            "Result",
+            "%s, according to replica %s"
+                .formatted(describeResultTime(forecast), status.replica().index()));
+  }
+
+  private static String describeResultTime(Forecast forecast) {
+    if (forecast.blocked()) {
+      return "the count cannot finish until the missing nodes under Margins return; saved ballots are safe";
+    }
+    Long timeMs = forecast.resultTimeMs();
+    return timeMs == null
+        ? "no forecast while the source is stalled"
+        : "expected at about " + formatTime(timeMs);
   }
 
   private String formatOrders() {

@@ -85,6 +85,28 @@ class StatusReportTest {
             "Ready: " + expectedReadiness);
   }
 
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+      "blocked": false, "result_time_ms": 300000 | Result: expected at about 1970-01-01T00:05:00Z,
+      "blocked": false                           | Result: no forecast while the source is stalled,
+      "blocked": true                            | Result: the count cannot finish until
+      """)
+  void showsTheForecastAsTheSourcesClaim(String members, String expectedText) {
+    String forecast =
+        """
+        "forecast": {%s, "step_count": 1, "deadlines": [
+           {"node": {"role": "mixer", "index": 1}, "time_ms": 120000},
+           {"node": {"role": "mixer", "index": 99}, "time_ms": 1}]}, "health":
+        """
+            .formatted(members);
+    assertThat(formatStatus(buildStatus(40, "").replace("\"health\":", forecast)))
+        .contains("Awaited until: 1970-01-01T00:02:00Z at the latest: mixer 1 (", expectedText)
+        .contains("according to replica 0");
+  }
+
   @Test
   void outdatedDocumentOfAReadyReplicaIsNotReady() {
     assertThat(formatStatus(buildStatus(40, "").replace("90000", "10000")))

@@ -37,6 +37,7 @@ public record ElectionStatus(
     List<CascadeStep> cascade,
     Waiting waiting,
     Health health,
+    @Nullable Forecast forecast,
     @Nullable Result result) {
   public static final int FORMAT_VERSION = 1;
   public static final String PATH = "/v1/status";

@@ -1,6 +1,7 @@
 package org.mixvote.client.status;
 
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 import org.mixvote.client.status.ElectionStatus.TurnoutSample;
 import org.mixvote.client.status.ElectionStatus.Waiting;
 
@@ -16,4 +17,5 @@ public record ReplicaReport(
     long boardTimeMs,
     List<TurnoutSample> history,
     Waiting waiting,
-    Health health) {}
+    Health health,
+    @Nullable Forecast forecast) {}

@@ -120,6 +120,44 @@ public final class LeasePolicy {
     return heartbeats.canExtendWait(mixer) && hasAbsenceTime();
   }
 
+  /**
+   * Returns the longest time for which this replica still waits for the shuffle of the lease's
+   * holder, or for the {@code Ready} of an absent mixer. It is for display, and changes no state.
+   */
+  public synchronized OptionalLong findRemainingWaitMs(
+      ElectionSnapshot snapshot, TrusteeId trustee) {
+    Cascade cascade = snapshot.cascade().orElseThrow();
+    Optional<Lease> lease = cascade.getLease().filter(live -> live.holder().equals(trustee));
+    if (lease.isPresent()) {
+      return OptionalLong.of(Math.max(0, computeRemainingLeaseMs(snapshot, cascade, lease.get())));
+    }
+    if (cascade.getSealedListHash().isPresent()
+        || !MixerReplacement.listAbsentMixers(snapshot).contains(trustee)) {
+      return OptionalLong.empty();
+    }
+    long extensionMs =
+        isAwaitedWhileAbsent(trustee)
+            ? allowances
+                .map(Allowances::computeRemainingAbsenceMs)
+                .orElseGet(() -> heartbeats.computeRemainingBudgetMs(trustee))
+            : 0;
+    return OptionalLong.of(cascade.getRemainingGraceMs(trustee) + extensionMs);
+  }
+
+  private long computeRemainingLeaseMs(ElectionSnapshot snapshot, Cascade cascade, Lease lease) {
+    long turnMs = lease.expiryUptimeMs() - snapshot.clock().uptimeMs();
+    if (rules.expiresByTick() || !lease.holder().isMixer()) {
+      return turnMs;
+    }
+    boolean isRunning = heartbeats.isHolderRunning(cascade, lease);
+    if (allowances.isEmpty()) {
+      return Math.max(0, turnMs)
+          + (isRunning ? heartbeats.computeRemainingBudgetMs(lease.holder()) : 0);
+    }
+    long allowanceMs = allowances.get().computeRemainingMs(cascade, lease, /* hasShuffle= */ false);
+    return isRunning ? allowanceMs : Math.min(turnMs, allowanceMs);
+  }
+
   private boolean isAllowanceSpent(Cascade cascade, Lease lease, boolean hasShuffle) {
     return lease.holder().isMixer()
         && allowances

@@ -133,10 +133,14 @@ public final class MixerExtensions {
 
   /** Tells whether this replica would wait for {@code mixer} while it is absent. Uses no budget. */
   synchronized boolean canExtendWait(TrusteeId mixer) {
-    Extension extension = extensions.get(mixer);
     return heartbeats.containsKey(mixer)
         && !isSilentAtQuorum(mixer, rules.graceMs())
-        && (extension == null || extension.usedMs() < rules.computeExtensionBudgetMs());
+        && computeRemainingBudgetMs(mixer) > 0;
+  }
+
+  synchronized long computeRemainingBudgetMs(TrusteeId mixer) {
+    Extension extension = extensions.get(mixer);
+    return rules.computeExtensionBudgetMs() - (extension == null ? 0 : extension.usedMs());
   }
 
   private boolean tryAwaitAbsentMixers(ElectionSnapshot snapshot, Predicate<TrusteeId> isEligible) {

@@ -4,7 +4,6 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
-import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import org.mixvote.board.state.BoardStatus;
@@ -13,6 +12,7 @@ import org.mixvote.client.status.ElectionStatus.CascadeStep;
 import org.mixvote.client.status.ElectionStatus.Node;
 import org.mixvote.client.status.ElectionStatus.ReplicaStatus;
 import org.mixvote.client.status.ElectionStatus.TrusteeStatus;
+import org.mixvote.client.status.Forecast;
 import org.mixvote.client.status.Health;
 import org.mixvote.client.status.LogStatus;
 import org.mixvote.client.status.ReplicaReport;
@@ -30,6 +30,7 @@ import org.mixvote.election.state.cascade.Review;
 import org.mixvote.election.state.cascade.ReviewStatus;
 import org.mixvote.election.state.ceremony.Ceremony;
 import org.mixvote.election.state.time.Schedule;
+import org.mixvote.replica.duty.LeasePolicy;
 import org.mixvote.trustee.node.NodeMonitor;
 
 /** Builds the status document from a snapshot of the election and the board's status. */
@@ -39,14 +40,14 @@ public final class StatusReporter {
   private final int replicaIndex;
   private final TurnoutHistory turnoutHistory;
   private final NodeMonitor monitor;
-  private final Predicate<TrusteeId> canExtendWait;
+  private final LeasePolicy leasePolicy;
 
   public StatusReporter(
       int replicaIndex,
       TurnoutHistory turnoutHistory,
       NodeMonitor monitor,
-      Predicate<TrusteeId> canExtendWait) {
-    this.canExtendWait = canExtendWait;
+      LeasePolicy leasePolicy) {
+    this.leasePolicy = leasePolicy;
     this.monitor = monitor;
     this.replicaIndex = replicaIndex;
     this.turnoutHistory = turnoutHistory;
@@ -56,6 +57,7 @@ public final class StatusReporter {
       ElectionSnapshot snapshot, BoardStatus board, Map<String, Long> counters) {
     Manifest manifest = snapshot.manifest();
     Schedule schedule = snapshot.schedule();
+    Health health = buildHealth(snapshot, board);
     return new ElectionStatus(
         ElectionStatus.FORMAT_VERSION,
         manifest.getElectionId().toHex(),
@@ -77,7 +79,8 @@ public final class StatusReporter {
         describeTrustees(snapshot),
         describeCascade(snapshot),
         describeWait(snapshot),
-        buildHealth(snapshot, board),
+        health,
+        buildForecast(snapshot, board, health),
         describeResult(snapshot));
   }
 
@@ -95,7 +98,25 @@ public final class StatusReporter {
             health.nodes().stream()
                 .filter(node -> node.state() != Health.State.READY || node.alarm() != null)
                 .toList(),
-            health.margins()));
+            health.margins()),
+        buildForecast(snapshot, board, health));
+  }
+
+  /** Returns the forecast, from the close until the outcome. */
+  public @Nullable Forecast buildForecast(ElectionSnapshot snapshot, BoardStatus board) {
+    return buildForecast(snapshot, board, buildHealth(snapshot, board));
+  }
+
+  private @Nullable Forecast buildForecast(
+      ElectionSnapshot snapshot, BoardStatus board, Health health) {
+    if (snapshot.cascade().isEmpty() || snapshot.getOutcome().isPresent()) {
+      return null;
+    }
+    return new Forecaster(
+            snapshot, health, trustee -> leasePolicy.findRemainingWaitMs(snapshot, trustee))
+        .buildForecast(
+            Waiting.describeWait(snapshot, leasePolicy::isAwaitedWhileAbsent).trustees(),
+            board.isReady());
   }
 
   /** Reads only {@code snapshot}, so that all replicas build the same status. */
@@ -134,7 +155,7 @@ public final class StatusReporter {
   }
 
   private ElectionStatus.Waiting describeWait(ElectionSnapshot snapshot) {
-    Waiting waiting = Waiting.describeWait(snapshot, canExtendWait);
+    Waiting waiting = Waiting.describeWait(snapshot, leasePolicy::isAwaitedWhileAbsent);
     return new ElectionStatus.Waiting(
         waiting.trustees().stream().map(Node::of).toList(),
         waiting.sinceTimeMs(),

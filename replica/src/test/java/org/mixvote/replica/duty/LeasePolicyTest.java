@@ -75,6 +75,28 @@ class LeasePolicyTest {
   }
 
   @Test
+  void announcedWaitIsTheTimeUntilOverdue() {
+    driver.postReady(SLOW_MIXER);
+    measureMs(() -> timeMs >= ALLOWANCE_MS / 4);
+
+    assertThat(policy.findRemainingWaitMs(driver.getSnapshot(), SLOW_MIXER))
+        .hasValue(measureMs(this::isOverdue));
+  }
+
+  @Test
+  void announcedWaitOfASilentMixerIsItsTurnOrItsGrace() {
+    runningMixers.clear();
+    driver.postReady(SLOW_MIXER);
+    recordView();
+
+    assertThat(policy.findRemainingWaitMs(driver.getSnapshot(), MIXERS.getFirst()))
+        .hasValue(GRACE_MS);
+    assertThat(policy.findRemainingWaitMs(driver.getSnapshot(), TrusteeId.ofReplica(0))).isEmpty();
+    assertThat(policy.findRemainingWaitMs(driver.getSnapshot(), SLOW_MIXER))
+        .hasValue(measureMs(this::isOverdue));
+  }
+
+  @Test
   void anotherMixersTurnsReduceNoAllowance() {
     MIXERS.subList(0, 2).forEach(driver::postReady);
     measureMs(this::isOverdue);
