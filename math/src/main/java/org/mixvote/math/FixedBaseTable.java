@@ -42,17 +42,23 @@ public final class FixedBaseTable {
 
   public PointArray multiply(ScalarArray scalars) {
     PointArray products = PointArray.allocate(scalars.size());
-    multiplyInto(scalars, products, false);
+    multiplyInto(scalars, products);
     return products;
+  }
+
+  /** Sets {@code products[i]} to {@code scalars[i] * base}. */
+  public void multiplyInto(ScalarArray scalars, PointArray products) {
+    scalars.requireSize("products", products.size());
+    multiplyBatches(scalars, products, false);
   }
 
   /** Adds {@code scalars[i] * base} to {@code accumulators[i]}. */
   public void multiplyAndAdd(ScalarArray scalars, PointArray accumulators) {
     scalars.requireSize("accumulators", accumulators.size());
-    multiplyInto(scalars, accumulators, true);
+    multiplyBatches(scalars, accumulators, true);
   }
 
-  private void multiplyInto(ScalarArray scalars, PointArray results, boolean isAccumulating) {
+  private void multiplyBatches(ScalarArray scalars, PointArray results, boolean isAccumulating) {
     results.forEachBatch(
         (from, to) -> {
           BatchAdder adder = BatchAdder.forCurrentThread();

@@ -39,6 +39,24 @@ final class ScalarArithmetic {
     }
   }
 
+  /** Adds {@code factor * values[firstValue + i] + offset} to element i of {@code sums}. */
+  void addLinearTerms(
+      Scalar factor, int[] values, int firstValue, Scalar offset, ScalarArray sums) {
+    long[] factorRow = convertToFactor(OrderRows.broadcast(factor.words));
+    long[] oneRow = convertToFactor(OrderRows.broadcast(Scalar.ONE.words));
+    long[] offsetRow = OrderRows.broadcast(offset.words);
+    long[] words = Rows.allocate();
+    for (int index = from; index < to; index += LANE_COUNT) {
+      for (int lane = countLanes(index, 1) - 1; lane >= 0; lane--) {
+        words[lane] = Integer.toUnsignedLong(values[firstValue + index + lane]);
+      }
+      Rows.unpack(words, operand);
+      OrderRows.multiplyAdd(operand, factorRow, offsetRow, value);
+      OrderRows.multiplyAdd(loadRow(sums, index, 1, operand), oneRow, value, value);
+      storeValue(sums, index, 1);
+    }
+  }
+
   void multiplyElements(ScalarArray left, ScalarArray right, ScalarArray result) {
     for (int index = from; index < to; index += LANE_COUNT) {
       loadRow(left, index, 1, value);

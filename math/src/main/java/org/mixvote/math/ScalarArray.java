@@ -192,6 +192,15 @@ public final class ScalarArray extends PackedArray<ScalarArray> {
     forEachRange((from, to) -> new ScalarArithmetic(from, to).addScaled(this, factor, other, this));
   }
 
+  /** Adds {@code factor * values[firstValue + i] + offset}. The values are read as unsigned. */
+  public void addLinearTerms(Scalar factor, int[] values, int firstValue, Scalar offset) {
+    Objects.checkFromIndexSize(firstValue, size(), values.length);
+    forEachRange(
+        (from, to) ->
+            new ScalarArithmetic(from, to)
+                .addLinearTerms(factor, values, firstValue, offset, this));
+  }
+
   /** Sets this array to {@code left[i] * right[i]}. It may be an operand, or else overlap none. */
   public void setProducts(ScalarArray left, ScalarArray right) {
     requireSize("left", left.size());

@@ -55,6 +55,16 @@ class ScalarArrayTest extends MultiThreadedTestBase {
     ScalarArray shorter = ScalarArray.ofIntegers(integers, 1, integers.length);
 
     assertValues(powers, size, expected::get);
+    int[] values = random.ints(size + 2L).toArray();
+    ScalarArray sums = powers.copy();
+    sums.addLinearTerms(Scalar.fromBigInteger(base), values, 2, Scalar.of(-5));
+    assertValues(
+        sums,
+        size,
+        i ->
+            base.multiply(BigInteger.valueOf(Integer.toUnsignedLong(values[i + 2])))
+                .add(expected.get(i))
+                .subtract(BigInteger.valueOf(5)));
     int[] exponents = random.ints(size, 0, size).toArray();
     exponents[0] = size - 1;
     assertValues(

@@ -11,7 +11,7 @@ import org.mixvote.math.ScalarArray;
 final class ArgumentProver {
   private ArgumentProver() {}
 
-  /** {@code exponentFunction} maps {@code x} to {@code b}. */
+  /** {@code exponentFunction} maps {@code x} to a new array {@code b}. */
   static RecordSource prove(
       StepStatement statement,
       Witness witness,
@@ -34,30 +34,22 @@ final class ArgumentProver {
 
     Scalar y = writer.deriveChallenge("y");
     Scalar z = writer.deriveChallenge("z");
+    // The rows of b hold D = y·a + b - z meanwhile, which saves 32 bytes for each ballot.
+    addIndexTerms(witness, y, z.negate(), rows);
     new ProductProver(context)
-        .prove(
-            computeFactorRows(witness, rows, y, z),
-            ScalarArray.of(rB).addScaled(y, ScalarArray.of(masks.rA)).toList());
+        .prove(rows, ScalarArray.of(rB).addScaled(y, ScalarArray.of(masks.rA)).toList());
+    addIndexTerms(witness, y.negate(), z, rows);
 
     Scalar rho = b.innerProduct(witness.factors()).negate();
     new MultiExponentiationProver(context, output, b, ScalarArray.of(rB), rho).prove(blockSums);
     return writer.toRecords();
   }
 
-  /** Returns the rows of {@code D = y·a + b - z}. */
-  private static List<ScalarArray> computeFactorRows(
-      Witness witness, List<ScalarArray> exponentRows, Scalar y, Scalar z) {
-    int m = exponentRows.size();
-    int n = exponentRows.getFirst().size();
-    ScalarArray offsets = ScalarArray.filled(n, z.negate());
-    List<ScalarArray> rows = Vectors.splitRows(ScalarArray.allocate(m * n), m);
+  /** Adds {@code factor·a + offset} to {@code rows}. */
+  private static void addIndexTerms(
+      Witness witness, Scalar factor, Scalar offset, List<ScalarArray> rows) {
+    int n = rows.getFirst().size();
     Parallelism.forEachIndex(
-        m,
-        k -> {
-          rows.get(k).copyFrom(offsets);
-          rows.get(k).addScaledInPlace(y, witness.getIndexRow(k, n));
-          rows.get(k).addScaledInPlace(Scalar.ONE, exponentRows.get(k));
-        });
-    return rows;
+        rows.size(), k -> rows.get(k).addLinearTerms(factor, witness.permutation(), k * n, offset));
   }
 }

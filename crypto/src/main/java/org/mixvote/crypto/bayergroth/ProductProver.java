@@ -39,7 +39,7 @@ final class ProductProver {
 
   /** Returns {@code P_k = P_(k-1)∘D_k}, with one parallel loop over the columns. */
   private List<ScalarArray> computeRowProducts(List<ScalarArray> d) {
-    List<ScalarArray> p = Vectors.splitRows(ScalarArray.allocate(m * n), m);
+    List<ScalarArray> p = Vectors.allocateRows(m, n);
     p.getFirst().copyFrom(d.getFirst());
     Parallelism.forEachRange(
         n,

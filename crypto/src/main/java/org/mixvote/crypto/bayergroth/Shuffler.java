@@ -43,10 +43,18 @@ public final class Shuffler {
     this.parameters = parameters;
     this.author = author;
     this.inputId = inputId;
-    witness =
-        Witness.derive(parameters.dimensions(), seed, parameters.computeContext(author, inputId));
+    int ballotCount = parameters.dimensions().getBallotCount();
+    Hash context = parameters.computeContext(author, inputId);
+    // The permutation is derived by one thread, so others clear the output's arrays meanwhile.
+    Witness[] derived = new Witness[1];
+    PointArray[] points = new PointArray[2];
+    Parallelism.runConcurrently(
+        () ->
+            Parallelism.forEachIndex(2, index -> points[index] = PointArray.allocate(ballotCount)),
+        () -> derived[0] = Witness.derive(parameters.dimensions(), seed, context));
+    witness = derived[0];
     int[] permutation = witness.permutation();
-    int[] outputIndexes = new int[parameters.dimensions().getBallotCount()];
+    int[] outputIndexes = new int[ballotCount];
     Parallelism.forEachRange(
         outputIndexes.length,
         MINIMUM_RANGE_SIZE,
@@ -55,12 +63,23 @@ public final class Shuffler {
             outputIndexes[permutation[index]] = index;
           }
         });
-    ScalarArray factors = witness.factors().gather(outputIndexes);
+    output = new PermutedList(new CiphertextList(points[0], points[1]), permutation, outputIndexes);
+    encryptFactors();
+  }
+
+  private void encryptFactors() {
     List<FixedBaseTable> tables = parameters.getEncryptionTables();
-    List<PointArray> points =
-        Parallelism.mapIndexes(2, index -> tables.get(index).multiply(factors));
-    CiphertextList identities = new CiphertextList(points.get(0), points.get(1));
-    output = new PermutedList(identities, permutation, outputIndexes);
+    List<IndexRange> batches = IndexRange.splitIntoBatches(output.size());
+    Parallelism.forEachIndex(
+        batches.size(),
+        index -> {
+          IndexRange batch = batches.get(index);
+          int[] indexes = Arrays.copyOfRange(output.outputIndexes(), batch.from(), batch.to());
+          ScalarArray factors = witness.factors().gather(indexes);
+          CiphertextList identities = output.points().slice(batch);
+          tables.get(0).multiplyInto(factors, identities.first());
+          tables.get(1).multiplyInto(factors, identities.second());
+        });
   }
 
   /** Derives the permutation and the factors, and encrypts the latter. It needs no input byte. */

@@ -5,6 +5,7 @@ import java.util.stream.Stream;
 import org.mixvote.crypto.elgamal.Ciphertext;
 import org.mixvote.crypto.records.IndexRange;
 import org.mixvote.math.MultiScalarMultiplication;
+import org.mixvote.math.Parallelism;
 import org.mixvote.math.Point;
 import org.mixvote.math.PointArray;
 import org.mixvote.math.Scalar;
@@ -12,6 +13,8 @@ import org.mixvote.math.ScalarArray;
 
 /** Small operations on the vectors and matrices of the argument. */
 final class Vectors {
+  private static final int MAXIMUM_ARRAY_COUNT = 8;
+
   private Vectors() {}
 
   /** Returns {@code base^0} to {@code base^(count - 1)}. */
@@ -22,6 +25,21 @@ final class Vectors {
   /** Returns {@code omega^1} to {@code omega^n}, the weights of the product {@code *}. */
   static ScalarArray computeColumnWeights(Scalar omega, int n) {
     return ScalarArray.ofPowers(omega, n + 1).slice(1, n + 1);
+  }
+
+  /**
+   * Returns rows of zeros, for a {@code rowCount} that is a power of two. A few arrays are cleared
+   * in parallel, fit a fragmented heap, and are too large for the collector to copy.
+   */
+  static List<ScalarArray> allocateRows(int rowCount, int columnCount) {
+    int arrayCount = Math.min(rowCount, MAXIMUM_ARRAY_COUNT);
+    int rowsPerArray = rowCount / arrayCount;
+    return Parallelism.mapIndexes(
+            arrayCount,
+            _ -> splitRows(ScalarArray.allocate(rowsPerArray * columnCount), rowsPerArray))
+        .stream()
+        .flatMap(List::stream)
+        .toList();
   }
 
   /** Returns views of {@code rowCount} equal parts. */

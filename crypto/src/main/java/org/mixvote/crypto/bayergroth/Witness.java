@@ -32,11 +32,11 @@ record Witness(int[] permutation, ScalarArray factors, SecretSeed seed) {
   static Witness deriveFactors(
       ProofDimensions dimensions, SecretSeed shuffleSeed, int[] permutation) {
     SecretSeed seed = shuffleSeed.deriveSeed("bg-witness", hashPermutation(permutation));
-    return pad(
-        dimensions,
-        permutation,
-        BulkSecrets.deriveScalars(seed, "factors", permutation.length),
-        seed);
+    ScalarArray factors = BulkSecrets.deriveScalars(seed, "factors", dimensions.getPaddedCount());
+    for (int index = permutation.length; index < factors.size(); index++) {
+      factors.set(index, Scalar.ZERO);
+    }
+    return pad(dimensions, permutation, factors, seed);
   }
 
   /** Fixes the indexes beyond {@code permutation}, and gives them the factor 0. */
@@ -46,6 +46,9 @@ record Witness(int[] permutation, ScalarArray factors, SecretSeed seed) {
     int[] paddedPermutation = Arrays.copyOf(permutation, paddedCount);
     for (int index = permutation.length; index < paddedCount; index++) {
       paddedPermutation[index] = index;
+    }
+    if (factors.size() == paddedCount) {
+      return new Witness(paddedPermutation, factors, seed);
     }
     ScalarArray zeros = ScalarArray.allocate(paddedCount - factors.size());
     return new Witness(paddedPermutation, ScalarArray.concatenate(List.of(factors, zeros)), seed);
