@@ -26,6 +26,7 @@ import org.mixvote.trustee.duty.BlobRecoveryDuty;
 import org.mixvote.trustee.duty.CeremonyDuty;
 import org.mixvote.trustee.duty.DecryptionDuty;
 import org.mixvote.trustee.duty.DutyContext;
+import org.mixvote.trustee.duty.EarlyReleaseDuty;
 import org.mixvote.trustee.duty.EarlyShuffleDuty;
 import org.mixvote.trustee.duty.PreparationDuty;
 import org.mixvote.trustee.duty.Publisher;
@@ -221,6 +222,10 @@ public final class Trustee implements AutoCloseable {
         "early-shuffle",
         OWN_STEP,
         new EarlyShuffleDuty(context, precomputation, shuffleCache, board));
+    if (precomputation.allowsEarlyRelease()) {
+      scheduler.startDuty(
+          "early-release", OWN_STEP, new EarlyReleaseDuty(context, shuffleCache, board));
+    }
     scheduler.startDuty(
         "shuffle",
         OWN_STEP,

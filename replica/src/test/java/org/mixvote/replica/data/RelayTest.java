@@ -3,92 +3,30 @@ package org.mixvote.replica.data;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import io.vertx.core.http.HttpClientOptions;
 import java.io.IOException;
-import java.net.URI;
-import java.nio.file.Path;
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
-import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Function;
 import java.util.function.UnaryOperator;
-import org.junit.jupiter.api.AfterEach;
-import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.Timeout;
-import org.junit.jupiter.api.io.TempDir;
-import org.mixvote.board.blob.BlobStore;
 import org.mixvote.common.Hash;
 import org.mixvote.election.participant.TrusteeId;
-import org.mixvote.election.state.ElectionSnapshot;
-import org.mixvote.election.state.Turnout;
 import org.mixvote.election.state.cascade.Lease;
-import org.mixvote.election.testing.ElectionDriver;
 import org.mixvote.election.testing.TestElection;
-import org.mixvote.math.Point;
-import org.mixvote.tlog.ReplicaSignature;
 import org.mixvote.tlog.blob.Blob;
-import org.mixvote.tlog.blob.BlobDescriptor;
-import org.mixvote.tlog.blob.BlobReader;
-import org.mixvote.tlog.blob.BlobReference;
-import org.mixvote.tlog.blob.MemoryBlob;
-import org.mixvote.tlog.blob.StoredBlob;
-import org.mixvote.transport.Futures;
-import org.mixvote.transport.NodeTls;
 import org.mixvote.transport.http.HttpEndpoint;
 import org.mixvote.transport.http.HttpStatusException;
 import org.mixvote.transport.http.Response;
 import org.mixvote.transport.http.RouteHandler;
-import org.mixvote.transport.http.Router;
-import org.mixvote.trustee.relay.Announcements;
 import org.mixvote.trustee.relay.BlobRelay;
-import org.mixvote.trustee.relay.RelayStorage;
 
-/** Distributes one lease's blobs among four replicas and five mixers, over loopback sockets. */
-@Timeout(180)
-class RelayTest {
-  private static final int MIXER_COUNT = 5;
-  private static final int BALLOT_COUNT = 130_000;
-  private static final int CHUNK_COUNT = 16;
-  private static final TestElection ELECTION =
-      new TestElection(4, MIXER_COUNT, 1, builder -> builder.setMinimumBallotCount(1));
-  private static final TrusteeId HOLDER = TrusteeId.ofMixer(0);
-  private static final MemoryBlob OUTPUT = createBlob(2 * BALLOT_COUNT, 1);
-  private static final BlobReader NO_BOARD =
-      reference -> {
-        throw new IOException("read " + reference.id() + " from the board");
-      };
-
-  private final ElectionDriver driver = new ElectionDriver(ELECTION);
-  private final List<BlobRelay> mixers = new ArrayList<>();
-  private final AtomicInteger sentChunkCount = new AtomicInteger();
-
-  /** Vert.x closes a client that becomes unreachable. */
-  private final List<HttpEndpoint> endpoints = new ArrayList<>();
-
-  @TempDir private Path directory;
-  private DataCluster cluster;
-  private List<BlobReference> loggedBlobs = List.of();
-
-  @BeforeEach
-  void grantLease() throws IOException {
-    driver.openPolls();
-    driver.castBallot(
-        0, ELECTION.getManifest().getQuestions().stream().map(_ -> 1).toArray(Integer[]::new));
-    driver.decideCommitment(HOLDER, true);
-    driver.closePolls();
-    driver.postReady(HOLDER);
-    cluster = new DataCluster(ELECTION, directory);
-  }
-
-  @AfterEach
-  void stopNodes() {
-    mixers.forEach(BlobRelay::close);
-    cluster.close();
+/** Distributes the blobs of a live lease. */
+class RelayTest extends RelayFixture {
+  RelayTest() {
+    super(TestElection.RULE_SETTINGS);
   }
 
   @Test
@@ -126,7 +64,7 @@ class RelayTest {
   @Test
   void mixersGetTheStripeOfAFailedRelayFromSubstitutes() throws IOException {
     AtomicInteger substitutedCount = new AtomicInteger();
-    int relayCount = ELECTION.getManifest().getTrustees().size() - 1;
+    int relayCount = election.getManifest().getTrustees().size() - 1;
     UnaryOperator<RouteHandler> counter =
         honest ->
             request ->
@@ -238,24 +176,6 @@ class RelayTest {
   }
 
   @Test
-  void onlyTheFirstPreviewOfASenderCountsUntilTheLeaseEnds() throws IOException {
-    startRelays(Map.of());
-    Announcements announcements = mixers.get(2).getAnnouncements(driver.getLease());
-    Hash outputHash = OUTPUT.getReference().id();
-
-    mixers.get(1).previewOutput(TrusteeId.ofMixer(2), outputHash);
-    assertThat(announcements.awaitPreview(TrusteeId.ofMixer(1))).contains(outputHash);
-    mixers.get(1).previewOutput(TrusteeId.ofMixer(2), Hash.compute());
-    mixers.get(3).previewOutput(TrusteeId.ofMixer(2), Hash.compute());
-    assertThat(announcements.awaitPreview(TrusteeId.ofMixer(3))).contains(Hash.compute());
-    driver.expireLease();
-    publishState();
-
-    assertThat(announcements.awaitPreview(TrusteeId.ofMixer(1))).contains(outputHash);
-    assertThat(announcements.awaitPreview(TrusteeId.ofMixer(4))).isEmpty();
-  }
-
-  @Test
   void holderCannotAnnounceALoggedBlobToDelayItsReaders() {
     loggedBlobs = List.of(OUTPUT.getReference());
     startRelays(Map.of());
@@ -263,111 +183,12 @@ class RelayTest {
     assertRefused(announceBlob(HOLDER, OUTPUT), "upload_not_expected");
   }
 
-  private void startRelays(Map<TrusteeId, UnaryOperator<RouteHandler>> faults) {
-    for (TrusteeId trustee : ELECTION.getManifest().getTrustees()) {
-      if (trustee.isMixer()) {
-        mixers.add(
-            new BlobRelay(
-                cluster.vertx,
-                ELECTION.getManifest(),
-                cluster.addresses,
-                ELECTION.getKey(trustee),
-                RelayStorage.NONE));
-      }
-      BlobRelay relay =
-          trustee.isMixer() ? mixers.getLast() : cluster.services.get(trustee.index()).getRelay();
-      Router router =
-          (trustee.isMixer() ? cluster.mixerRouters : cluster.nodeRouters).get(trustee.index());
-      relay.addRoutes(router, faults.getOrDefault(trustee, UnaryOperator.identity()));
-    }
-    publishState();
-  }
+  @Test
+  void shuffleWithCommitmentsIsNotRelayedAheadOfItsLease() {
+    driver.postReady(NEXT_HOLDER);
+    startRelays(Map.of());
 
-  /** Publishes the driver's state with a turnout that would take too long to cast. */
-  private void publishState() {
-    ElectionSnapshot state = driver.getSnapshot();
-    ElectionSnapshot enlarged =
-        new ElectionSnapshot(
-            state.manifest(),
-            state.logSize(),
-            state.clock(),
-            state.schedule(),
-            state.mixerCeremony(),
-            state.replicaCeremony(),
-            new Turnout(BALLOT_COUNT, BALLOT_COUNT),
-            state.rollChanges(),
-            state.commitments(),
-            state.cascade(),
-            state.count(),
-            loggedBlobs,
-            state.ballotContext());
-    cluster.publishLog(driver, enlarged);
-    mixers.forEach(mixer -> mixer.recordSnapshot(enlarged));
-  }
-
-  /** Uploads the output, and asserts that every acknowledging replica has it on disk. */
-  private void uploadOutput() throws IOException {
-    Blob countingBlob =
-        new Blob() {
-          @Override
-          public BlobDescriptor getDescriptor() {
-            return OUTPUT.getDescriptor();
-          }
-
-          @Override
-          public byte[] readChunk(int chunkIndex) {
-            sentChunkCount.incrementAndGet();
-            return OUTPUT.readChunk(chunkIndex);
-          }
-        };
-    StoredBlob stored =
-        mixers
-            .getFirst()
-            .uploadBlob(ELECTION.getFirstEntryHash(), countingBlob, cluster.connectAsMixer())
-            .join();
-    stored.verify(ELECTION.getManifest().getLogIdentity(), ELECTION.getFirstEntryHash());
-    for (ReplicaSignature acknowledgement : stored.acknowledgements()) {
-      BlobStore store =
-          BlobStore.open(directory.resolve("replica-" + acknowledgement.replicaIndex()));
-      assertThat(store.findMissingChunks(OUTPUT.getDescriptor())).isEmpty();
-    }
-  }
-
-  private CompletableFuture<Response> announceBlob(TrusteeId sender, Blob blob) {
-    return connect(sender, TrusteeId.ofMixer(1))
-        .post("/v1/relay/blobs", blob.getDescriptor().toBytes(), 0, Duration.ofMinutes(1));
-  }
-
-  private HttpEndpoint connect(TrusteeId client, TrusteeId server) {
-    HttpClientOptions options =
-        new NodeTls(ELECTION.getKey(client).getSigningKey(), ELECTION.getManifest().getElectionId())
-            .configureClient(
-                new HttpClientOptions(), ELECTION.getManifest().getIdentity(server).signingKey());
-    endpoints.add(
-        HttpEndpoint.open(
-            cluster.vertx,
-            URI.create("https://" + cluster.addresses.getNodeAddress(server)),
-            options,
-            1));
-    return endpoints.getLast();
-  }
-
-  private static void assertReceived(BlobRelay relay) throws IOException {
-    assertThat(Hash.compute(relay.openBlob(OUTPUT.getReference(), NO_BOARD).readAllBytes()))
-        .isEqualTo(Hash.compute(OUTPUT.readAllBytes()));
-  }
-
-  private static void assertRefused(CompletableFuture<Response> response, String expectedCode) {
-    assertThatThrownBy(() -> Futures.await(response))
-        .isInstanceOfSatisfying(
-            HttpStatusException.class,
-            error -> assertThat(error.getErrorCode()).isEqualTo(expectedCode));
-  }
-
-  private static MemoryBlob createBlob(int recordCount, int seed) {
-    byte[] records = new byte[recordCount * Point.BYTE_COUNT];
-    new SplittableRandom(seed).nextBytes(records);
-    return MemoryBlob.of(Point.BYTE_COUNT, records);
+    assertRefused(announceBlob(NEXT_HOLDER, OUTPUT), "no_transfer");
   }
 
   private static RouteHandler createStallingHandler(RouteHandler unused) {

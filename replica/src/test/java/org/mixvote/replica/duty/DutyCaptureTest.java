@@ -38,7 +38,9 @@ import org.mixvote.transport.http.HttpEndpoint;
 import org.mixvote.transport.http.HttpListener;
 import org.mixvote.transport.http.ListenerLimits;
 import org.mixvote.transport.http.Router;
+import org.mixvote.trustee.relay.BlobAnnouncement;
 import org.mixvote.trustee.relay.BlobRelay;
+import org.mixvote.trustee.relay.RelayAssignment;
 import org.mixvote.trustee.relay.RelayStorage;
 
 /**
@@ -75,7 +77,13 @@ class DutyCaptureTest extends TrusteeFixture {
 
       var _ =
           victimEndpoint.post(
-              "/v1/relay/blobs", DECOY.getDescriptor().toBytes(), 0, Duration.ofMinutes(1));
+              "/v1/relay/blobs",
+              new BlobAnnouncement(
+                      RelayAssignment.ofAllRelays(getCascade().getInput().getHash()),
+                      DECOY.getDescriptor())
+                  .toBytes(),
+              0,
+              Duration.ofMinutes(1));
       waitUntil(isDecoyOpened::get);
       board.updateLog(ElectionDriver::expireLease);
       waitUntil(

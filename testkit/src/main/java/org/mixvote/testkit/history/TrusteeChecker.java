@@ -29,6 +29,7 @@ final class TrusteeChecker {
   private final Violations violations;
   private final Set<String> sentEntryIds = new HashSet<>();
   private final Map<String, String> outputIdsByInput = new LinkedHashMap<>();
+  private final Map<String, String> earlyOutputIdsByInput = new HashMap<>();
   private final Map<String, String> replyIdsByInput = new HashMap<>();
   private final Map<Trustee, String> markerNamesByAuthor = new HashMap<>();
 
@@ -54,6 +55,8 @@ final class TrusteeChecker {
     violations.require(
         !cascade.excludedTrustees.contains(trustee), Check.HONEST_TRUSTEE_EXCLUDED, trustee);
     violations.require(!cascade.isOverruled(trustee), Check.HONEST_VERDICT_OVERRULED, trustee);
+    outputIdsByInput.forEach(
+        (input, output) -> requireOneBlob(earlyOutputIdsByInput, input, output));
     if (outputIdsByInput.size() > 1) {
       checkFactors();
     }
@@ -79,6 +82,14 @@ final class TrusteeChecker {
       return;
     }
     String blobId = event.required("blob_id").asText();
+    if (event.path("kind").asText().equals("blob_ahead")
+        && !election.archive.rules.hasCommitments()) {
+      // These secrets depend on the input, which therefore need not be leased or even logged.
+      if (event.required("purpose").asText().equals("shuffle_output")) {
+        requireOneBlob(earlyOutputIdsByInput, inputHash, blobId);
+      }
+      return;
+    }
     switch (event.required("purpose").asText()) {
       case "decryption_share" -> {
         checkDecryption(inputHash, logSize);
@@ -143,11 +154,15 @@ final class TrusteeChecker {
   private void checkShuffle(
       Map<String, String> blobIdsByInput, String inputHash, String blobId, int logSize) {
     if (requireLease(inputHash, logSize)) {
-      violations.require(
-          blobIdsByInput.computeIfAbsent(inputHash, _ -> blobId).equals(blobId),
-          Check.SECOND_SHUFFLE,
-          trustee + " with input " + inputHash);
+      requireOneBlob(blobIdsByInput, inputHash, blobId);
     }
+  }
+
+  private void requireOneBlob(Map<String, String> blobIdsByInput, String inputHash, String blobId) {
+    violations.require(
+        blobIdsByInput.computeIfAbsent(inputHash, _ -> blobId).equals(blobId),
+        Check.SECOND_SHUFFLE,
+        trustee + " with input " + inputHash);
   }
 
   private boolean requireLease(String inputHash, int logSize) {

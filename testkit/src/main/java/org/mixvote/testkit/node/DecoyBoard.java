@@ -5,6 +5,7 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import org.mixvote.common.Hash;
 import org.mixvote.crypto.records.RecordCodec;
 import org.mixvote.crypto.records.RecordLayout;
 import org.mixvote.election.participant.TrusteeId;
@@ -19,6 +20,8 @@ import org.mixvote.tlog.blob.Blob;
 import org.mixvote.tlog.blob.StoredBlob;
 import org.mixvote.transport.http.HttpStatusException;
 import org.mixvote.trustee.board.TrusteeBoard;
+import org.mixvote.trustee.relay.BlobAnnouncement;
+import org.mixvote.trustee.relay.RelayAssignment;
 
 /** Announces a decoy in place of its output, serves no chunk of it, and logs no shuffle. */
 final class DecoyBoard extends ForwardingBoard {
@@ -49,12 +52,24 @@ final class DecoyBoard extends ForwardingBoard {
     return new CompletableFuture<>();
   }
 
+  @Override
+  public void sendAhead(Hash inputHash, Blob blob) {
+    if (harness.findFault(FaultMode.ANNOUNCE_DECOY).isEmpty()) {
+      delegate.sendAhead(inputHash, blob);
+    }
+  }
+
   /** Confirms {@code fault} once a trustee reports that it has tried to download the decoy. */
   private void announceDecoy(Fault fault) {
-    byte[] descriptor = createDecoy(context.getSnapshot()).getDescriptor().toBytes();
+    ElectionSnapshot snapshot = context.getSnapshot();
+    Hash inputHash = snapshot.cascade().orElseThrow().getNewestListHash();
+    byte[] announcement =
+        new BlobAnnouncement(
+                RelayAssignment.ofAllRelays(inputHash), createDecoy(snapshot).getDescriptor())
+            .toBytes();
     List<TrusteeId> peers = new ArrayList<>(context.getManifest().getTrustees());
     peers.remove(context.getSelf());
-    if (NodeRequests.postToAll(context, peers, "/v1/relay/blobs", _ -> descriptor).stream()
+    if (NodeRequests.postToAll(context, peers, "/v1/relay/blobs", _ -> announcement).stream()
         .anyMatch(
             failure ->
                 failure instanceof HttpStatusException status

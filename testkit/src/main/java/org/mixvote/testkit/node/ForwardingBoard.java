@@ -106,6 +106,16 @@ abstract class ForwardingBoard implements TrusteeBoard {
   }
 
   @Override
+  public Announcements getEarlyAnnouncements(TrusteeId nextHolder) {
+    return delegate.getEarlyAnnouncements(nextHolder);
+  }
+
+  @Override
+  public void sendAhead(Hash inputHash, Blob blob) {
+    delegate.sendAhead(inputHash, blob);
+  }
+
+  @Override
   public Hash readRoot(long size, CertifiedCheckpoint checkpoint) throws IOException {
     return delegate.readRoot(size, checkpoint);
   }

@@ -18,6 +18,7 @@ import org.mixvote.tlog.blob.Blob;
 import org.mixvote.tlog.blob.StoredBlob;
 import org.mixvote.trustee.board.BoardView;
 import org.mixvote.trustee.board.TrusteeBoard;
+import org.mixvote.trustee.relay.StripePlan;
 import org.mixvote.trustee.slice.SliceExchange;
 
 /** Records every entry and blob before it leaves the trustee. */
@@ -44,13 +45,21 @@ final class RecordingBoard extends ForwardingBoard {
 
   @Override
   public CompletableFuture<StoredBlob> uploadBlob(Blob blob) {
-    recordBlob(blob);
+    recordBlob(blob, "blob");
     return delegate.uploadBlob(blob);
   }
 
   @Override
+  public void sendAhead(Hash inputHash, Blob blob) {
+    if (StripePlan.isStriped(context.getManifest(), blob.getReference())) {
+      recordBlob(blob, "blob_ahead");
+    }
+    delegate.sendAhead(inputHash, blob);
+  }
+
+  @Override
   public CompletableFuture<?> sendBlob(int replicaIndex, Blob blob) {
-    recordBlob(blob);
+    recordBlob(blob, "blob");
     return delegate.sendBlob(replicaIndex, blob);
   }
 
@@ -63,8 +72,8 @@ final class RecordingBoard extends ForwardingBoard {
     return handler;
   }
 
-  private void recordBlob(Blob blob) {
-    Map<String, Object> fields = createFields("blob");
+  private void recordBlob(Blob blob, String kind) {
+    Map<String, Object> fields = createFields(kind);
     fields.put("blob_id", blob.getReference().id().toHex());
     fields.put("record_size", blob.getReference().recordSize());
     fields.put("record_count", blob.getReference().recordCount());

@@ -46,6 +46,13 @@ final class StallingBoard extends ForwardingBoard {
   }
 
   @Override
+  public void sendAhead(Hash inputHash, Blob blob) {
+    if (harness.findStall().isEmpty()) {
+      delegate.sendAhead(inputHash, blob);
+    }
+  }
+
+  @Override
   public CompletableFuture<?> sendBlob(int replicaIndex, Blob blob) {
     return sendAfterStall(
         StallingBoard::getBlobReleaseTimeMs,

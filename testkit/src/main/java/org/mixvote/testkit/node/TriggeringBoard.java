@@ -6,6 +6,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
+import org.mixvote.common.Hash;
 import org.mixvote.election.entry.DealMessage;
 import org.mixvote.election.entry.DecryptionShareMessage;
 import org.mixvote.election.entry.ResultMessage;
@@ -75,6 +76,11 @@ final class TriggeringBoard extends ForwardingBoard {
             .findOrigin(blob)
             .<Blob>map(origin -> new TriggeringBlob(blob, origin.operation()))
             .orElse(blob));
+  }
+
+  @Override
+  public void sendAhead(Hash inputHash, Blob blob) {
+    delegate.sendAhead(inputHash, new TriggeringBlob(blob, Operation.SHUFFLE));
   }
 
   @Override

@@ -53,6 +53,13 @@ final class WithholdingBoard extends ForwardingBoard {
   }
 
   @Override
+  public void sendAhead(Hash inputHash, Blob blob) {
+    if (findWithholding(blob).isEmpty()) {
+      delegate.sendAhead(inputHash, blob);
+    }
+  }
+
+  @Override
   public CompletableFuture<?> sendBlob(int replicaIndex, Blob blob) {
     Optional<Fault> fault = findWithholding(blob);
     fault.ifPresent(harness::confirmFault);

@@ -1,6 +1,7 @@
 package org.mixvote.trustee.board;
 
 import java.io.IOException;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.mixvote.common.Hash;
 import org.mixvote.election.entry.TrusteeMessage;
@@ -56,6 +57,17 @@ public interface TrusteeBoard extends BlobReader {
 
   /** Returns the channel on which trustees decrypt a long list together, off the board. */
   SliceExchange getSliceExchange();
+
+  /** Returns what {@code nextHolder} announces ahead of its lease. Replicas do not ask. */
+  default Announcements getEarlyAnnouncements(TrusteeId nextHolder) {
+    return Announcements.ofEndedLease(List.of());
+  }
+
+  /**
+   * Starts to send a blob of this mixer's shuffle of {@code inputHash} ahead of its lease. This
+   * only saves time, so a board may ignore it.
+   */
+  default void sendAhead(Hash inputHash, Blob blob) {}
 
   /** Returns the root of the first {@code size} entries of the log of a view's checkpoint. */
   Hash readRoot(long size, CertifiedCheckpoint checkpoint) throws IOException;

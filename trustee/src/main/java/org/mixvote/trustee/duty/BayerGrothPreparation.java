@@ -84,7 +84,7 @@ final class BayerGrothPreparation implements ShufflePreparation {
   }
 
   @Override
-  public boolean allowsPreviews() {
+  public boolean allowsEarlyRelease() {
     return true;
   }
 

@@ -7,10 +7,14 @@ import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
+import org.mixvote.common.Hash;
+import org.mixvote.common.VerificationException;
 import org.mixvote.crypto.decryption.AggregateDecryption;
 import org.mixvote.crypto.decryption.AggregateShare;
 import org.mixvote.crypto.elgamal.ListHandle;
 import org.mixvote.crypto.records.RecordSource;
+import org.mixvote.election.entry.Logged;
+import org.mixvote.election.entry.ShuffleMessage;
 import org.mixvote.election.participant.TrusteeId;
 import org.mixvote.election.state.ElectionSnapshot;
 import org.mixvote.election.state.Phase;
@@ -55,13 +59,35 @@ public record DutyContext(
    * #requireLiveLease}.
    */
   <T> T awaitUnderLease(Future<T> result, Lease lease) throws IOException, InterruptedException {
+    return awaitResult(result, () -> requireLiveLease(lease));
+  }
+
+  /** Returns the value of {@code result}, or throws its failure or that of the repeated check. */
+  <T> T awaitResult(Future<T> result, Runnable cancellationCheck)
+      throws IOException, InterruptedException {
     while (true) {
       try {
         return result.get(LEASE_RECHECK_INTERVAL_MS, TimeUnit.MILLISECONDS);
       } catch (TimeoutException _) {
-        requireLiveLease(lease);
+        cancellationCheck.run();
       } catch (ExecutionException _) {
         return Futures.await(result);
+      }
+    }
+  }
+
+  /** Two outputs for one input can reveal the permutation, so a fault must not release a second. */
+  void requireRepeatedOutput(Hash inputHash, Hash outputHash) {
+    for (Logged<ShuffleMessage> voided :
+        getNewestSnapshot().cascade().orElseThrow().getVoidedShuffles()) {
+      ShuffleMessage logged = voided.message();
+      if (voided.author().equals(self)
+          && logged.inputHash().equals(inputHash)
+          && !logged.getOutputHash().equals(outputHash)) {
+        throw new VerificationException(
+            "trustee.recomputation",
+            "the shuffle of list %s is %s, but log entry %s has %s; this program or machine is faulty"
+                .formatted(inputHash, outputHash, voided.logIndex(), logged.getOutputHash()));
       }
     }
   }

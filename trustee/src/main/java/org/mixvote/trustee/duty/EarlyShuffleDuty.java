@@ -5,17 +5,18 @@ import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 import org.mixvote.common.Hash;
 import org.mixvote.crypto.elgamal.ListHandle;
+import org.mixvote.election.participant.TrusteeId;
 import org.mixvote.election.state.ElectionSnapshot;
 import org.mixvote.election.state.cascade.Cascade;
 import org.mixvote.election.state.cascade.Lease;
 import org.mixvote.tlog.blob.BlobReference;
 import org.mixvote.trustee.board.TrusteeBoard;
+import org.mixvote.trustee.relay.Announcements;
 
 /**
- * Starts this trustee's shuffle ahead of its lease: as the next holder, on the announced or pending
- * output; and one step earlier, on the hash of its predecessor's output. Only the hash of the
- * result leaves before {@link ShuffleDuty} has the lease of that list, and only if the proof allows
- * it.
+ * Starts this trustee's shuffle ahead of its lease, on what its predecessor announces or has
+ * logged. A predecessor that is itself only next may announce already. Nothing leaves through this
+ * duty.
  */
 public final class EarlyShuffleDuty implements Duty {
   private final DutyContext context;
@@ -23,7 +24,7 @@ public final class EarlyShuffleDuty implements Duty {
   private final ShuffleCache shuffleCache;
   private final TrusteeBoard board;
   private @Nullable Lease awaitedLease;
-  private @Nullable Lease previewedLease;
+  private @Nullable Announcements awaitedAnnouncements;
   private @Nullable Hash speculatedInputHash;
 
   public EarlyShuffleDuty(
@@ -47,29 +48,31 @@ public final class EarlyShuffleDuty implements Duty {
         .ifPresent(listHash -> startShuffle(listHash, shuffleCache.openLoggedList(listHash)));
     Optional<Lease> lease = cascade.flatMap(Cascade::getLease);
     if (lease.isPresent() && !lease.get().equals(awaitedLease)) {
-      shuffleAnnouncedList(lease.get());
+      awaitedLease = lease.get();
+      shuffleAnnouncedList(board.getAnnouncements(lease.get()), lease.get());
     }
-    if (preparation.allowsPreviews()
-        && snapshot.cascade().filter(context::isSecondHolder).isPresent()) {
-      preparePreviewedList(snapshot.cascade().orElseThrow());
+    cascade = snapshot.cascade().filter(context::isSecondHolder);
+    lease =
+        cascade
+            .map(Cascade::getLeaseHistory)
+            .filter(all -> !all.isEmpty())
+            .map(all -> all.getLast().lease());
+    if (preparation.allowsEarlyRelease() && lease.isPresent()) {
+      TrusteeId predecessor = cascade.flatMap(Cascade::predictNextHolder).orElseThrow();
+      Announcements announcements = board.getEarlyAnnouncements(predecessor);
+      if (!announcements.equals(awaitedAnnouncements)) {
+        awaitedAnnouncements = announcements;
+        shuffleAnnouncedList(announcements, lease.get());
+      }
     }
   }
 
-  /** A false preview wastes one preparation in a lease. */
-  private void preparePreviewedList(Cascade cascade) throws IOException {
-    Optional<Lease> lease = cascade.getLease().filter(live -> !live.equals(previewedLease));
-    if (lease.isPresent()) {
-      previewedLease = lease.get();
-      board
-          .getAnnouncements(lease.get())
-          .awaitPreview(cascade.predictNextHolder().orElseThrow())
-          .ifPresent(shuffleCache::startEarlyShuffle);
+  /** A false preview or announcement wastes one computation in a lease. */
+  private void shuffleAnnouncedList(Announcements announcements, Lease lease) throws IOException {
+    if (preparation.allowsEarlyRelease()) {
+      announcements.awaitOutputHash().ifPresent(shuffleCache::startEarlyShuffle);
     }
-  }
-
-  private void shuffleAnnouncedList(Lease lease) throws IOException {
-    awaitedLease = lease;
-    Optional<BlobReference> output = board.getAnnouncements(lease).awaitOutput();
+    Optional<BlobReference> output = announcements.awaitOutput();
     output
         .flatMap(announced -> preparation.openAnnouncedList(lease, announced))
         .ifPresent(list -> startShuffle(output.orElseThrow().id(), list));
@@ -77,21 +80,6 @@ public final class EarlyShuffleDuty implements Duty {
 
   private void startShuffle(Hash inputHash, ListHandle input) {
     speculatedInputHash = inputHash;
-    Optional<ShuffleJob> job = shuffleCache.startEarlyShuffle(inputHash);
-    job.ifPresent(started -> started.supplyInput(input));
-    if (job.isPresent() && preparation.allowsPreviews()) {
-      var _ = job.get().getOutput().thenAccept(this::previewOutput);
-    }
-  }
-
-  private void previewOutput(ShuffleJob.Output output) {
-    context
-        .getNewestSnapshot()
-        .cascade()
-        .filter(context::isNextHolder)
-        .flatMap(Cascade::predictSecondHolder)
-        .ifPresent(
-            successor ->
-                context.publisher().previewOutput(successor, output.list().getReference().id()));
+    shuffleCache.startEarlyShuffle(inputHash).ifPresent(job -> job.supplyInput(input));
   }
 }

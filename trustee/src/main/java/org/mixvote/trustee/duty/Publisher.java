@@ -93,6 +93,11 @@ public final class Publisher {
     }
   }
 
+  void sendAhead(Hash inputHash, Blob blob) throws InterruptedException {
+    requireRunning();
+    board.sendAhead(inputHash, blob);
+  }
+
   CompletableFuture<?> sendBlob(int replicaIndex, Blob blob) throws InterruptedException {
     requireRunning();
     return board.sendBlob(replicaIndex, blob);

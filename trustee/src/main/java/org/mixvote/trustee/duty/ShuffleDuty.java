@@ -10,15 +10,12 @@ import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import org.mixvote.common.Hash;
 import org.mixvote.common.MalformedDataException;
-import org.mixvote.common.VerificationException;
-import org.mixvote.election.entry.Logged;
 import org.mixvote.election.entry.ReadyMessage;
 import org.mixvote.election.entry.ShuffleMessage;
 import org.mixvote.election.state.ElectionSnapshot;
 import org.mixvote.election.state.cascade.Cascade;
 import org.mixvote.election.state.cascade.Lease;
 import org.mixvote.election.state.cascade.LeaseRecord;
-import org.mixvote.trustee.prover.ShuffleDraft;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -138,7 +135,7 @@ public final class ShuffleDuty implements Duty {
     timer.endPhase("bind");
     ShuffleJob job = awaitOutput(lease);
     ShuffleJob.Output shuffle = context.awaitUnderLease(job.getOutput(), lease);
-    requireRepeatedOutput(lease, shuffle.list().getReference().id());
+    context.requireRepeatedOutput(lease.inputHash(), shuffle.list().getReference().id());
     timer.endPhase("compute_output");
     // A voided holder can get the next lease at once, which must not carry this lease's blobs.
     Runnable leaseCheck = () -> context.requireLiveLease(lease);
@@ -149,7 +146,7 @@ public final class ShuffleDuty implements Duty {
         context.publisher().announceSeed(seed.get());
       }
       timer.endPhase("hash");
-      ShuffleDraft.Proof proof = context.awaitUnderLease(job.getProof(), lease);
+      ShuffleJob.Proof proof = context.awaitUnderLease(job.getProof(), lease);
       timer.endPhase("prove");
       leaseCheck.run();
       try (Upload reply = new Upload(context, proof.reply())) {
@@ -178,23 +175,6 @@ public final class ShuffleDuty implements Duty {
     } catch (IOException exception) {
       LOGGER.info("list {} is read again: {}", lease.inputHash(), exception.toString());
       return shuffleCache.startLeasedShuffle(lease);
-    }
-  }
-
-  /** Two outputs for one input can reveal the permutation, so a fault must not release a second. */
-  private void requireRepeatedOutput(Lease lease, Hash outputHash) {
-    for (Logged<ShuffleMessage> voided :
-        context.getNewestSnapshot().cascade().orElseThrow().getVoidedShuffles()) {
-      ShuffleMessage logged = voided.message();
-      if (voided.author().equals(context.self())
-          && logged.inputHash().equals(lease.inputHash())
-          && !logged.getOutputHash().equals(outputHash)) {
-        throw new VerificationException(
-            "trustee.recomputation",
-            "the shuffle of list %s is %s, but log entry %s has %s; this program or machine is faulty"
-                .formatted(
-                    lease.inputHash(), outputHash, voided.logIndex(), logged.getOutputHash()));
-      }
     }
   }
 }

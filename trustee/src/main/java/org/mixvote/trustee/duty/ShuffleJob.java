@@ -7,6 +7,7 @@ import java.util.concurrent.Future;
 import java.util.function.Supplier;
 import org.mixvote.common.Hash;
 import org.mixvote.crypto.elgamal.ListHandle;
+import org.mixvote.election.entry.InlineProof;
 import org.mixvote.election.verification.BlobRecords;
 import org.mixvote.math.Parallelism;
 import org.mixvote.tlog.blob.Blob;
@@ -20,11 +21,13 @@ import org.mixvote.trustee.prover.ShuffleSecrets;
 final class ShuffleJob {
   record Output(Blob list, Supplier<Optional<Hash>> seed) {}
 
+  record Proof(Blob reply, InlineProof inline) {}
+
   private final Hash inputHash;
   private final int generation;
   private final CompletableFuture<ListHandle> input = new CompletableFuture<>();
   private final CompletableFuture<Output> output = new CompletableFuture<>();
-  private final CompletableFuture<ShuffleDraft.Proof> proof = new CompletableFuture<>();
+  private final CompletableFuture<Proof> proof = new CompletableFuture<>();
   private final Thread thread;
 
   private ShuffleJob(
@@ -66,7 +69,7 @@ final class ShuffleJob {
     return output.copy();
   }
 
-  Future<ShuffleDraft.Proof> getProof() {
+  Future<Proof> getProof() {
     return proof;
   }
 
@@ -90,8 +93,9 @@ final class ShuffleJob {
       timer.endStep("encode");
       output.complete(new Output(list, draft.seed()));
       StepTimer proofTimer = context.startStep("prove_shuffle", context.self());
-      proof.complete(
-          Parallelism.callInterruptibly(() -> draft.prover().apply(list.getReference().id())));
+      ShuffleDraft.Proof records =
+          Parallelism.callInterruptibly(() -> draft.prover().apply(list.getReference().id()));
+      proof.complete(new Proof(BlobRecords.toBlob(records.reply()), records.inline()));
       proofTimer.endStep("prove");
     } catch (RuntimeException | Error failure) {
       failJob(failure);

@@ -45,10 +45,10 @@ public sealed interface ShufflePreparation extends Duty
   Optional<ListHandle> openAnnouncedList(Lease lease, BlobReference output);
 
   /**
-   * Tells whether an output's hash may leave before its lease. That needs secrets that depend on
-   * the input: otherwise the hashes for two similar inputs reveal where their difference went.
+   * Tells whether a shuffle or its hash may leave before its lease. That needs secrets that depend
+   * on the input: otherwise the outputs for two similar inputs reveal where their difference went.
    */
-  boolean allowsPreviews();
+  boolean allowsEarlyRelease();
 
   /** Makes durable what must precede the release of any byte under {@code lease}. */
   void bindLease(Lease lease) throws IOException;

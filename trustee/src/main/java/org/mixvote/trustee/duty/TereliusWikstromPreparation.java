@@ -108,7 +108,7 @@ final class TereliusWikstromPreparation implements ShufflePreparation {
   }
 
   @Override
-  public boolean allowsPreviews() {
+  public boolean allowsEarlyRelease() {
     return false;
   }
 

@@ -22,6 +22,7 @@ import org.mixvote.tlog.blob.BlobDescriptor;
 import org.mixvote.tlog.blob.BlobReference;
 import org.mixvote.tlog.blob.StoredBlob;
 import org.mixvote.tlog.checkpoint.CertifiedCheckpoint;
+import org.mixvote.transport.Futures;
 import org.mixvote.trustee.board.BoardView;
 import org.mixvote.trustee.board.TrusteeBoard;
 import org.mixvote.trustee.board.ViewFeed;
@@ -129,6 +130,16 @@ final class RemoteBoard implements TrusteeBoard, AutoCloseable {
   }
 
   @Override
+  public Announcements getEarlyAnnouncements(TrusteeId nextHolder) {
+    return relay.getEarlyAnnouncements(nextHolder);
+  }
+
+  @Override
+  public void sendAhead(Hash inputHash, Blob blob) {
+    relay.sendAhead(inputHash, blob);
+  }
+
+  @Override
   public Hash readRoot(long size, CertifiedCheckpoint checkpoint) throws IOException {
     return connection.getSource().readRoot(size, checkpoint);
   }
@@ -149,9 +160,23 @@ final class RemoteBoard implements TrusteeBoard, AutoCloseable {
 
   private byte[] loadChunk(BlobDescriptor descriptor, int chunkIndex) throws IOException {
     Optional<byte[]> spooled = spool.findChunk(descriptor, chunkIndex);
-    return spooled.isPresent()
-        ? spooled.get()
-        : downloadWindow.runTransfer(
-            () -> connection.getSource().readChunk(descriptor, chunkIndex));
+    if (spooled.isPresent()) {
+      return spooled.get();
+    }
+    awaitFreeLink(descriptor.getId());
+    return downloadWindow.runTransfer(
+        () -> connection.getSource().readChunk(descriptor, chunkIndex));
+  }
+
+  private void awaitFreeLink(Hash blobId) throws IOException {
+    try {
+      Optional<BoardView> view = views.findNewestView();
+      while (view.isPresent()
+          && LinkPriority.mustWait(view.get().snapshot(), manifest.requireTrustee(key), blobId)) {
+        view = Optional.of(views.awaitView(view.get().snapshot().logSize()));
+      }
+    } catch (InterruptedException exception) {
+      throw Futures.convertInterruption(exception);
+    }
   }
 }

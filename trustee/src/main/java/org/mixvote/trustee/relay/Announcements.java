@@ -1,28 +1,24 @@
 package org.mixvote.trustee.relay;
 
 import java.io.IOException;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import org.mixvote.common.Hash;
 import org.mixvote.crypto.records.RecordLayout;
-import org.mixvote.election.participant.TrusteeId;
 import org.mixvote.tlog.blob.BlobReference;
 import org.mixvote.transport.Futures;
 
 /**
- * What trustees claim during one lease about shuffles that are not logged: the first value of each
- * kind. Each {@code await} method blocks until then, or returns nothing once the lease has ended.
+ * What one trustee claims, under or just before one lease, about a shuffle that is not logged: the
+ * first value of each kind. Each {@code await} method blocks until then, or returns nothing once
+ * the lease has ended or has gone to another trustee.
  */
 public final class Announcements {
+  private final CompletableFuture<Optional<Hash>> outputHash = new CompletableFuture<>();
   private final CompletableFuture<Optional<BlobReference>> output = new CompletableFuture<>();
   private final CompletableFuture<Optional<BlobReference>> reply = new CompletableFuture<>();
   private final CompletableFuture<Optional<Hash>> seed = new CompletableFuture<>();
-
-  private final Map<TrusteeId, CompletableFuture<Optional<Hash>>> previews = new HashMap<>();
-  private boolean hasEnded;
 
   Announcements() {}
 
@@ -32,6 +28,12 @@ public final class Announcements {
     blobs.forEach(announcements::recordBlob);
     announcements.endLease();
     return announcements;
+  }
+
+  /** Returns the hash of the announced output or, until there is one, the previewed hash. */
+  public Optional<Hash> awaitOutputHash() throws IOException {
+    Optional<Hash> firstHash = Futures.await(outputHash.copy());
+    return output.getNow(Optional.empty()).map(BlobReference::id).or(() -> firstHash);
   }
 
   public Optional<BlobReference> awaitOutput() throws IOException {
@@ -47,38 +49,27 @@ public final class Announcements {
     return Futures.await(seed.copy());
   }
 
-  /** Returns the hash that {@code sender} claims for the output of its next lease. */
-  public Optional<Hash> awaitPreview(TrusteeId sender) throws IOException {
-    return Futures.await(getPreview(sender).copy());
-  }
-
-  void recordPreview(TrusteeId sender, Hash outputHash) {
-    getPreview(sender).complete(Optional.of(outputHash));
+  void recordPreview(Hash claimedHash) {
+    outputHash.complete(Optional.of(claimedHash));
   }
 
   void recordBlob(BlobReference blob) {
-    boolean isOutput = blob.recordSize() == RecordLayout.CIPHERTEXT_LIST.getRecordSize();
-    (isOutput ? output : reply).complete(Optional.of(blob));
+    if (blob.recordSize() == RecordLayout.CIPHERTEXT_LIST.getRecordSize()) {
+      recordPreview(blob.id());
+      output.complete(Optional.of(blob));
+    } else {
+      reply.complete(Optional.of(blob));
+    }
   }
 
   void recordSeed(Hash claimedSeed) {
     seed.complete(Optional.of(claimedSeed));
   }
 
-  synchronized void endLease() {
-    hasEnded = true;
-    previews.values().forEach(preview -> preview.complete(Optional.empty()));
+  void endLease() {
+    outputHash.complete(Optional.empty());
     output.complete(Optional.empty());
     reply.complete(Optional.empty());
     seed.complete(Optional.empty());
-  }
-
-  private synchronized CompletableFuture<Optional<Hash>> getPreview(TrusteeId sender) {
-    return previews.computeIfAbsent(
-        sender,
-        _ ->
-            hasEnded
-                ? CompletableFuture.completedFuture(Optional.empty())
-                : new CompletableFuture<>());
   }
 }

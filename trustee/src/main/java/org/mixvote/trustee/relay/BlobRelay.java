@@ -32,11 +32,12 @@ import org.mixvote.transport.http.Router;
 public final class BlobRelay implements AutoCloseable {
   private static final int THREAD_COUNT = 4;
 
-  /** Above the tasks of two leases with two blobs of the maximum size each. */
-  private static final int QUEUE_CAPACITY = 5 * BlobDescriptor.MAXIMUM_CHUNK_COUNT;
+  /** Above the tasks of three leases with two blobs of the maximum size each. */
+  private static final int QUEUE_CAPACITY = 7 * BlobDescriptor.MAXIMUM_CHUNK_COUNT;
 
   private final RelayContext context;
   private final TransferRegistry registry;
+  private final ConnectionWarmer warmer;
 
   public BlobRelay(
       Vertx vertx, Manifest manifest, AddressSource addresses, KeyFile key, RelayStorage storage) {
@@ -50,6 +51,7 @@ public final class BlobRelay implements AutoCloseable {
             BoundedExecutors.create("relay-chunk", THREAD_COUNT, QUEUE_CAPACITY),
             BoundedExecutors.create("relay-storage", THREAD_COUNT, QUEUE_CAPACITY));
     registry = new TransferRegistry(context);
+    warmer = new ConnectionWarmer(context);
   }
 
   /** Adds the routes to a node listener; {@code chunkDecorator} wraps the one that sends chunks. */
@@ -60,6 +62,7 @@ public final class BlobRelay implements AutoCloseable {
   /** Follows the leases. Call it before the trustee sees {@code snapshot}. Does not block. */
   public void recordSnapshot(ElectionSnapshot snapshot) {
     registry.recordSnapshot(snapshot);
+    warmer.recordSnapshot(snapshot);
   }
 
   /** Stores {@code blob} on a quorum of replicas: by relay if it is large and part of a shuffle. */
@@ -68,11 +71,17 @@ public final class BlobRelay implements AutoCloseable {
     Map<TrusteeId, CompletableFuture<?>> deliveries =
         registry
             .findLiveTransfer(context.self())
-            .filter(_ -> StripePlan.isStriped(context.manifest(), blob.getReference()))
-            .map(transfer -> transfer.sendBlob(blob))
+            .map(live -> sendBlob(live, live.findLease().orElseThrow().inputHash(), blob))
             .orElse(Map.of());
-    registry.notifyWaiters();
     return connection.uploadBlob(firstEntryHash, blob, deliveries);
+  }
+
+  /**
+   * Starts to relay a blob of this mixer's shuffle of {@code inputHash}, if it is the next holder.
+   * Under a lease of that list, {@link #uploadBlob} continues the same transfer.
+   */
+  public void sendAhead(Hash inputHash, Blob blob) {
+    registry.findOpenTransfer(context.self()).ifPresent(open -> sendBlob(open, inputHash, blob));
   }
 
   /**
@@ -95,7 +104,15 @@ public final class BlobRelay implements AutoCloseable {
   public Announcements getAnnouncements(Lease lease) {
     return registry
         .findLiveTransfer(lease.holder())
-        .filter(live -> live.getLease().equals(lease))
+        .filter(live -> live.findLease().equals(Optional.of(lease)))
+        .map(LeaseTransfer::getAnnouncements)
+        .orElseGet(() -> Announcements.ofEndedLease(List.of()));
+  }
+
+  /** Returns what {@code nextHolder} announces, the same object that its lease will have. */
+  public Announcements getEarlyAnnouncements(TrusteeId nextHolder) {
+    return registry
+        .findOpenTransfer(nextHolder)
         .map(LeaseTransfer::getAnnouncements)
         .orElseGet(() -> Announcements.ofEndedLease(List.of()));
   }
@@ -116,5 +133,16 @@ public final class BlobRelay implements AutoCloseable {
     context.peers().close();
     context.chunkExecutor().shutdown();
     context.storageExecutor().close();
+  }
+
+  private Map<TrusteeId, CompletableFuture<?>> sendBlob(
+      LeaseTransfer transfer, Hash inputHash, Blob blob) {
+    if (!StripePlan.isStriped(context.manifest(), blob.getReference())) {
+      return Map.of();
+    }
+    Map<TrusteeId, CompletableFuture<?>> deliveries =
+        transfer.sendBlob(blob, registry.assignRelays(inputHash));
+    registry.notifyWaiters();
+    return deliveries;
   }
 }

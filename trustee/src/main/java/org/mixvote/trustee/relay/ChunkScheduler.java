@@ -4,10 +4,12 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.PriorityQueue;
 import java.util.Queue;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.Stream;
@@ -31,8 +33,14 @@ import org.slf4j.LoggerFactory;
 final class ChunkScheduler {
   private static final Logger LOGGER = LoggerFactory.getLogger(ChunkScheduler.class);
 
-  /** About 20 MB over all relays; 5 MB fill 1 Gbit/s at a round trip of 40 ms. */
-  private static final int TOTAL_WINDOW_SIZE = 40;
+  /**
+   * Three requests to each relay at the target. They wait there for their chunks, so the holder
+   * sets the pace, and a slow connection does not accumulate a lag.
+   */
+  private static final int TOTAL_WINDOW_SIZE = 110;
+
+  /** 5 MB fill 1 Gbit/s at a round trip of 40 ms. */
+  private static final int DIRECT_WINDOW_SIZE = 14;
 
   private static final int MAXIMUM_WINDOW_SIZE = RelayPeers.MAXIMUM_CONNECTION_COUNT / 2;
   private static final int FALLBACK_WINDOW_SIZE = 4;
@@ -67,15 +75,16 @@ final class ChunkScheduler {
   /** Requests past the hedge delay. Aborting one would close a connection that may be sound. */
   private final List<ActiveRequest> overdueRequests = new ArrayList<>();
 
-  private final Map<TrusteeId, RelayFault> skippedRelays;
+  private final Set<TrusteeId> skippedRelays;
 
-  private long holderLatencyNanos;
+  /** The recent latency of each chunk's first source. */
+  private final Map<TrusteeId, Long> latenciesNanos = new HashMap<>();
+
   private long maximumLagNanos;
   private boolean isAborted;
 
-  ChunkScheduler(
-      RelayContext context, StripePlan plan, Map<TrusteeId, RelayFault> suspendedRelays) {
-    this.skippedRelays = new HashMap<>(suspendedRelays);
+  ChunkScheduler(RelayContext context, StripePlan plan, Set<TrusteeId> suspendedRelays) {
+    this.skippedRelays = new HashSet<>(suspendedRelays);
     skippedRelays.remove(plan.getHolder());
     this.context = context;
     this.plan = plan;
@@ -103,16 +112,12 @@ final class ChunkScheduler {
   }
 
   /**
-   * Hedges the requests that exceed the hedge delay. The delay grows with the latency of the
-   * holder, which shows how fast its link and this trustee's are, and which no relay reports.
+   * Hedges the requests that exceed the hedge delay. The delay grows with the latency of the holder
+   * and of most replicas, which shows how fast the holder's link and this trustee's are.
    */
   synchronized void hedgeSlowRequests() {
     long nowNanos = System.nanoTime();
-    long latencyNanos =
-        activeRequests.stream()
-            .filter(request -> isOwnStripe(request.key()))
-            .mapToLong(request -> nowNanos - request.startNanos())
-            .reduce(holderLatencyNanos, Math::max);
+    long latencyNanos = estimateTrustedLatencyNanos(nowNanos);
     maximumLagNanos =
         LAG_FACTOR
             * Math.max(context.getTransitTime().toNanos(), HEDGE_LATENCY_FACTOR * latencyNanos);
@@ -140,8 +145,8 @@ final class ChunkScheduler {
     }
   }
 
-  synchronized Map<TrusteeId, RelayFault> getSkippedRelays() {
-    return Map.copyOf(skippedRelays);
+  synchronized Set<TrusteeId> getSkippedRelays() {
+    return Set.copyOf(skippedRelays);
   }
 
   /** Fails every chunk that has not arrived. */
@@ -159,8 +164,27 @@ final class ChunkScheduler {
         && progress.getLagNanos(request.download().sequenceNumber(), nowNanos) > maximumLagNanos;
   }
 
-  private boolean isOwnStripe(QueueKey key) {
-    return key.source().equals(plan.getHolder()) && !key.isFallback();
+  private long estimateTrustedLatencyNanos(long nowNanos) {
+    long[] replicaLatenciesNanos =
+        plan.getRelays().stream()
+            .filter(relay -> !relay.isMixer() && !relay.equals(context.self()))
+            .mapToLong(replica -> estimateLatencyNanos(replica, nowNanos))
+            .sorted()
+            .toArray();
+    // The holder can exclude the honest replicas, but only delays its own transfer with that.
+    return Math.max(
+        estimateLatencyNanos(plan.getHolder(), nowNanos),
+        replicaLatenciesNanos.length == 0
+            ? 0
+            : replicaLatenciesNanos[(replicaLatenciesNanos.length - 1) / 2]);
+  }
+
+  private long estimateLatencyNanos(TrusteeId source, long nowNanos) {
+    QueueKey key = new QueueKey(source, /* isFallback= */ false);
+    return activeRequests.stream()
+        .filter(request -> request.key().equals(key))
+        .mapToLong(request -> nowNanos - request.startNanos())
+        .reduce(latenciesNanos.getOrDefault(source, 0L), Math::max);
   }
 
   private void enqueueDownload(Download download) {
@@ -173,11 +197,10 @@ final class ChunkScheduler {
     }
     TrusteeId source =
         download.untriedSources().stream()
-            .filter(candidate -> !skippedRelays.containsKey(candidate))
+            .filter(candidate -> !skippedRelays.contains(candidate))
             .findFirst()
             .orElse(download.untriedSources().getFirst());
-    TrusteeId relay = plan.getRelay(download.sequenceNumber());
-    TrusteeId firstSource = relay.equals(context.self()) ? plan.getHolder() : relay;
+    TrusteeId firstSource = plan.getFirstSource(context.self(), download.sequenceNumber());
     QueueKey key = new QueueKey(source, !source.equals(firstSource));
     getQueue(key).add(download);
     fillWindow(key);
@@ -207,13 +230,21 @@ final class ChunkScheduler {
   }
 
   private void fillWindow(QueueKey key) {
-    int windowSize = key.isFallback() ? FALLBACK_WINDOW_SIZE : stripeWindowSize;
+    int windowSize = getWindowSize(key);
     Queue<Download> queue = getQueue(key);
     while (!queue.isEmpty()
         && activeRequests.stream().filter(request -> request.key().equals(key)).count()
             < windowSize) {
       startRequest(key, queue.remove());
     }
+  }
+
+  private int getWindowSize(QueueKey key) {
+    if (key.isFallback()) {
+      return FALLBACK_WINDOW_SIZE;
+    }
+    boolean isDirect = key.source().equals(plan.getHolder()) && plan.isSuccessor(context.self());
+    return isDirect ? DIRECT_WINDOW_SIZE : stripeWindowSize;
   }
 
   private void startRequest(QueueKey key, Download download) {
@@ -261,21 +292,25 @@ final class ChunkScheduler {
     progress.recordDelivery(request.download().sequenceNumber());
     QueueKey key = request.key();
 
-    if (isOwnStripe(key)) {
-      long sampleNanos = System.nanoTime() - request.startNanos();
-      holderLatencyNanos = Math.max(sampleNanos, ((3 * holderLatencyNanos) + sampleNanos) / 4);
-    } else if (wasOverdue && isLagging(request, System.nanoTime())) {
-      skippedRelays.replace(key.source(), RelayFault.LAGGING);
-    } else if (wasOverdue && skippedRelays.remove(key.source()) != null) {
+    long nowNanos = System.nanoTime();
+    if (key.source().equals(plan.getHolder())) {
+      Download download = request.download();
+      context.peers().sendReceipt(key.source(), download.descriptor(), download.chunkIndex());
+    }
+    if (!key.isFallback()) {
+      latenciesNanos.merge(
+          key.source(),
+          nowNanos - request.startNanos(),
+          (earlier, sample) -> Math.max(sample, ((3 * earlier) + sample) / 4));
+    }
+    if (wasOverdue && !isLagging(request, nowNanos) && skippedRelays.remove(key.source())) {
       reassignDownloads();
     }
   }
 
   private void replaceRequest(ActiveRequest request, String reason) {
     QueueKey key = request.key();
-    if (!isAborted
-        && !key.source().equals(plan.getHolder())
-        && skippedRelays.put(key.source(), RelayFault.FAILED) == null) {
+    if (!isAborted && !key.source().equals(plan.getHolder()) && skippedRelays.add(key.source())) {
       LOGGER.info(
           "skipping relay {} during the lease of {}: {}", key.source(), plan.getHolder(), reason);
       reassignDownloads();

@@ -10,13 +10,13 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.mixvote.common.Hash;
 import org.mixvote.election.participant.TrusteeId;
 import org.mixvote.election.state.BlobShape;
-import org.mixvote.election.state.ElectionSnapshot;
 import org.mixvote.election.state.cascade.Lease;
 import org.mixvote.tlog.blob.Blob;
 import org.mixvote.tlog.blob.BlobDescriptor;
@@ -27,48 +27,76 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * The relayed blobs of one lease: the first that its holder announces of each shape. Thread-safe.
+ * The relayed blobs of one lease: the first that its holder announces of each shape. They may flow
+ * before the lease is granted, but nothing is stored until then. Thread-safe.
  */
 final class LeaseTransfer {
   private static final Logger LOGGER = LoggerFactory.getLogger(LeaseTransfer.class);
-  private static final int CHECKS_PER_HEDGE_DELAY = 10;
+  private static final int CHECKS_PER_HEDGE_DELAY = 25;
+
+  /** The holder's chunks in flight: 22 MB, over which TCP keeps 1 Gbit/s busy. */
+  private static final int PACING_WINDOW_SIZE = 40;
 
   private final RelayContext context;
-  private final Lease lease;
+  private final TrusteeId holder;
   private final List<BlobShape> shapes;
-  private final List<BlobReference> earlierBlobs;
+  private final Set<TrusteeId> suspendedRelays;
+  private final CompletableFuture<Lease> grant = new CompletableFuture<>();
   private final CompletableFuture<List<BlobReference>> blobsLoggedAtEnd = new CompletableFuture<>();
-  private final StripePlan plan;
-  private final ChunkScheduler scheduler;
-  private final long hedgeTimerId;
+  private final ChunkPacer pacer;
   private final Announcements announcements = new Announcements();
   private final List<RelayedBlob> blobs = new CopyOnWriteArrayList<>();
   private final Map<Recipient, BitSet> servedChunks = new HashMap<>();
+  private final Map<Recipient, CompletableFuture<?>> deliveries = new HashMap<>();
+  private final Supplier<List<BlobReference>> loggedBlobs;
+
+  /** The first announcement fixes them. */
+  private volatile Optional<Stripes> stripes = Optional.empty();
 
   private record Recipient(TrusteeId trustee, Hash blobId) {}
 
+  private record Stripes(StripePlan plan, ChunkScheduler scheduler, long timerId) {}
+
   LeaseTransfer(
       RelayContext context,
-      Lease lease,
-      ElectionSnapshot snapshot,
-      Map<TrusteeId, RelayFault> suspendedRelays) {
+      TrusteeId holder,
+      List<BlobShape> shapes,
+      Supplier<List<BlobReference>> loggedBlobs,
+      Set<TrusteeId> suspendedRelays) {
     this.context = context;
-    this.lease = lease;
-    this.shapes = snapshot.getAllowedUploads(lease.holder());
-    this.earlierBlobs = snapshot.blobs();
-    this.plan = new StripePlan(context.manifest(), lease.holder());
-    this.scheduler = new ChunkScheduler(context, plan, suspendedRelays);
-    long intervalMs =
-        Math.ceilDiv(context.getMinimumHedgeDelay().toMillis(), CHECKS_PER_HEDGE_DELAY);
-    this.hedgeTimerId = context.vertx().setPeriodic(intervalMs, _ -> scheduler.hedgeSlowRequests());
+    this.holder = holder;
+    this.shapes = shapes;
+    this.loggedBlobs = loggedBlobs;
+    this.suspendedRelays = suspendedRelays;
+    this.pacer = new ChunkPacer(PACING_WINDOW_SIZE, context.getRoundTimeout(), System::nanoTime);
   }
 
-  Lease getLease() {
-    return lease;
+  TrusteeId getHolder() {
+    return holder;
   }
 
-  Map<TrusteeId, RelayFault> getSkippedRelays() {
-    return scheduler.getSkippedRelays();
+  Optional<Lease> findLease() {
+    return grant.state() == Future.State.SUCCESS ? Optional.of(grant.join()) : Optional.empty();
+  }
+
+  /**
+   * Tells whether a shuffle of {@code inputHash} agrees with the lease and earlier announcements.
+   */
+  boolean allowsInput(Hash inputHash) {
+    return findLease()
+        .map(Lease::inputHash)
+        .or(() -> stripes.map(fixed -> fixed.plan().getAssignment().inputHash()))
+        .map(inputHash::equals)
+        .orElse(true);
+  }
+
+  /** Makes this the transfer of {@code lease}, unless it is of another holder or input. */
+  synchronized boolean acceptLease(Lease lease) {
+    return lease.holder().equals(holder) && allowsInput(lease.inputHash()) && grant.complete(lease);
+  }
+
+  Set<TrusteeId> getSkippedRelays() {
+    return stripes.map(fixed -> fixed.scheduler().getSkippedRelays()).orElse(Set.of());
   }
 
   Announcements getAnnouncements() {
@@ -79,43 +107,63 @@ final class LeaseTransfer {
     return blobs.stream().filter(blob -> blob.descriptor().getId().equals(blobId)).findFirst();
   }
 
-  /** Announces the holder's own blob. Returns each peer's response, or none if it is unexpected. */
-  Map<TrusteeId, CompletableFuture<?>> sendBlob(Blob blob) {
+  /**
+   * Announces the holder's own blob to each peer that has not been told or has failed. Returns each
+   * peer's response, or none if the blob is unexpected. Only the first {@code assignment} counts.
+   */
+  synchronized Map<TrusteeId, CompletableFuture<?>> sendBlob(
+      Blob blob, RelayAssignment assignment) {
     RelayedBlob ownBlob =
         new RelayedBlob(
             blob.getDescriptor(),
             index -> Futures.callAsync(() -> blob.readChunk(index), context.storageExecutor()),
             CompletableFuture.completedFuture(true),
             awaitLogging(blob.getReference()));
-    Map<TrusteeId, CompletableFuture<?>> deliveries = new HashMap<>();
-    if (admitBlob(blob.getReference(), () -> ownBlob).isPresent()) {
-      plan.getRelays()
-          .forEach(
-              peer ->
-                  deliveries.put(peer, context.peers().announceBlob(peer, blob.getDescriptor())));
+    Map<TrusteeId, CompletableFuture<?>> responses = new HashMap<>();
+    if (admitBlob(blob.getReference(), assignment, () -> ownBlob).isPresent()) {
+      StripePlan plan = getPlan();
+      byte[] request = new BlobAnnouncement(plan.getAssignment(), blob.getDescriptor()).toBytes();
+      for (TrusteeId peer : plan.getReceivers()) {
+        responses.put(
+            peer,
+            deliveries.compute(
+                new Recipient(peer, blob.getReference().id()),
+                (_, earlier) ->
+                    earlier == null || earlier.isCompletedExceptionally()
+                        ? context.peers().announceBlob(peer, request)
+                        : earlier));
+      }
     }
-    return deliveries;
+    return responses;
   }
 
   /** A peer that misses the seed only starts its verification later, so nothing is repeated. */
   void sendSeed(Hash seed) {
     if (!blobs.isEmpty()) {
       announcements.recordSeed(seed);
-      plan.getRelays().forEach(peer -> context.peers().announceSeed(peer, seed));
+      getPlan().getReceivers().forEach(peer -> context.peers().announceSeed(peer, seed));
     }
   }
 
   /** Starts to download an announced blob, once. The future succeeds when it is stored. */
-  CompletableFuture<?> receiveBlob(BlobDescriptor descriptor) {
-    return admitBlob(descriptor.getReference(), () -> startDownload(descriptor))
+  CompletableFuture<?> receiveBlob(BlobAnnouncement announcement) {
+    BlobDescriptor descriptor = announcement.descriptor();
+    return admitBlob(
+            descriptor.getReference(), announcement.assignment(), () -> startDownload(descriptor))
         .orElseThrow(
             () ->
                 new HttpStatusException(
                     409,
                     "upload_not_expected",
                     "the lease of %s does not admit %s"
-                        .formatted(lease.holder(), descriptor.getReference())))
+                        .formatted(holder, descriptor.getReference())))
         .storage();
+  }
+
+  void recordReceipt(TrusteeId recipient, Hash blobId, int chunkIndex) {
+    findBlob(blobId)
+        .map(blob -> getFirstSequenceNumber(blob.descriptor()) + chunkIndex)
+        .ifPresent(sequenceNumber -> pacer.recordReceipt(recipient, sequenceNumber));
   }
 
   /** Returns a chunk when it arrives. A trustee gets it once, and only if the plan says so. */
@@ -130,9 +178,9 @@ final class LeaseTransfer {
     BitSet servedIndexes =
         servedChunks.computeIfAbsent(new Recipient(requester, blobId), _ -> new BitSet());
     int index = (int) chunkIndex;
+    int sequenceNumber = getFirstSequenceNumber(blob.descriptor()) + index;
     if (chunkIndex >= blob.descriptor().getChunkCount()
-        || !plan.listSources(requester, getFirstSequenceNumber(blob.descriptor()) + index)
-            .contains(context.self())) {
+        || !getPlan().listSources(requester, sequenceNumber).contains(context.self())) {
       throw new HttpStatusException(
           403,
           "wrong_relay",
@@ -143,19 +191,24 @@ final class LeaseTransfer {
           403, "repeated_request", "%s has already requested chunk %s".formatted(requester, index));
     }
     servedIndexes.set(index);
-    return blob.chunks().apply(index);
+    return holder.equals(context.self())
+        ? pacer
+            .awaitRelease(
+                requester, sequenceNumber, getPlan().getPriority(requester, sequenceNumber))
+            .thenCompose(_ -> blob.chunks().apply(index))
+        : blob.chunks().apply(index);
   }
 
   /**
-   * Ends the lease at a log that names {@code loggedBlobs}. Each other announced blob moves to
+   * Ends the lease, or the wait for it. Each announced blob that the log does not name moves to
    * {@code unloggedBlobs}, and its readers fail.
    */
-  synchronized void endLease(List<BlobReference> loggedBlobs, Set<BlobReference> unloggedBlobs) {
-    blobsLoggedAtEnd.complete(loggedBlobs);
-    announcements.endLease();
+  synchronized void endLease(Set<BlobReference> unloggedBlobs) {
+    List<BlobReference> logged = loggedBlobs.get();
+    endTransfer(logged);
     for (RelayedBlob blob : List.copyOf(blobs)) {
       BlobReference reference = blob.descriptor().getReference();
-      if (!loggedBlobs.contains(reference)) {
+      if (!logged.contains(reference)) {
         unloggedBlobs.add(reference);
         blobs.remove(blob);
         abortDownloads();
@@ -164,15 +217,43 @@ final class LeaseTransfer {
   }
 
   /** Ends the downloads. The chunks that have arrived stay readable. */
-  void abortDownloads() {
-    context.vertx().cancelTimer(hedgeTimerId);
-    scheduler.abortDownloads();
-    blobsLoggedAtEnd.complete(List.of());
+  synchronized void abortDownloads() {
+    stripes.ifPresent(fixed -> context.vertx().cancelTimer(fixed.timerId()));
+    stripes.ifPresent(fixed -> fixed.scheduler().abortDownloads());
+    pacer.stopPacing();
+    endTransfer(List.of());
+  }
+
+  private void endTransfer(List<BlobReference> logged) {
+    grant.completeExceptionally(new IOException(holder + " did not get the expected lease"));
+    blobsLoggedAtEnd.complete(logged);
     announcements.endLease();
   }
 
+  private StripePlan getPlan() {
+    return stripes.orElseThrow().plan();
+  }
+
+  private Stripes startStripes(RelayAssignment assignment) {
+    StripePlan plan =
+        new StripePlan(context.manifest(), holder, assignment, countChunks(shapes.getFirst()));
+    ChunkScheduler scheduler = new ChunkScheduler(context, plan, suspendedRelays);
+    long intervalMs =
+        Math.ceilDiv(context.getMinimumHedgeDelay().toMillis(), CHECKS_PER_HEDGE_DELAY);
+    long timerId =
+        context
+            .vertx()
+            .setPeriodic(
+                intervalMs,
+                _ -> {
+                  scheduler.hedgeSlowRequests();
+                  pacer.releaseChunks();
+                });
+    return new Stripes(plan, scheduler, timerId);
+  }
+
   private synchronized Optional<RelayedBlob> admitBlob(
-      BlobReference reference, Supplier<RelayedBlob> factory) {
+      BlobReference reference, RelayAssignment assignment, Supplier<RelayedBlob> factory) {
     boolean isExpected =
         shapes.stream()
             .filter(shape -> shape.matches(reference))
@@ -181,7 +262,11 @@ final class LeaseTransfer {
                     blobs.stream()
                         .noneMatch(blob -> shape.matches(blob.descriptor().getReference())));
     // Announcing a logged blob would route its readers through this holder.
-    if (isExpected && !blobsLoggedAtEnd.isDone() && !earlierBlobs.contains(reference)) {
+    if (isExpected
+        && !blobsLoggedAtEnd.isDone()
+        && !loggedBlobs.get().contains(reference)
+        && allowsInput(assignment.inputHash())) {
+      stripes = stripes.or(() -> Optional.of(startStripes(assignment)));
       blobs.add(factory.get());
       announcements.recordBlob(reference);
     }
@@ -189,33 +274,46 @@ final class LeaseTransfer {
   }
 
   private CompletableFuture<Boolean> awaitLogging(BlobReference reference) {
-    return blobsLoggedAtEnd.thenApply(loggedBlobs -> loggedBlobs.contains(reference));
+    return blobsLoggedAtEnd.thenApply(logged -> logged.contains(reference));
   }
 
   /** Numbers the reply's chunks after the output's, so that all stripes have the same length. */
   private int getFirstSequenceNumber(BlobDescriptor descriptor) {
     return shapes.stream()
         .takeWhile(shape -> !shape.matches(descriptor.getReference()))
-        .mapToInt(shape -> BlobDescriptor.countChunks(shape.recordSize(), shape.recordCount()))
+        .mapToInt(LeaseTransfer::countChunks)
         .sum();
   }
 
+  private static int countChunks(BlobShape shape) {
+    return BlobDescriptor.countChunks(shape.recordSize(), shape.recordCount());
+  }
+
   private RelayedBlob startDownload(BlobDescriptor descriptor) {
-    long startNanos = System.nanoTime();
     List<CompletableFuture<byte[]>> chunks =
-        scheduler.downloadChunks(descriptor, getFirstSequenceNumber(descriptor));
-    CompletableFuture<?> storage =
-        Futures.callAsync(
-                () -> context.storage().createBlob(lease.holder(), descriptor),
-                context.storageExecutor())
-            .thenCompose(writer -> storeChunks(writer, chunks))
+        stripes
+            .orElseThrow()
+            .scheduler()
+            .downloadChunks(descriptor, getFirstSequenceNumber(descriptor));
+    long startNanos = System.nanoTime();
+    var _ =
+        CompletableFuture.allOf(chunks.toArray(CompletableFuture<?>[]::new))
             .thenRun(
                 () ->
                     LOGGER.info(
                         "received {} bytes of {} in {} ms",
                         descriptor.getReference().getByteCount(),
-                        lease.holder(),
+                        holder,
                         TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - startNanos)));
+    // A replica acknowledges only what it has stored, so nothing before the lease.
+    CompletableFuture<?> storage =
+        grant
+            .thenCompose(
+                _ ->
+                    Futures.callAsync(
+                        () -> context.storage().createBlob(holder, descriptor),
+                        context.storageExecutor()))
+            .thenCompose(writer -> storeChunks(writer, chunks));
     return new RelayedBlob(
         descriptor, chunks::get, storage, awaitLogging(descriptor.getReference()));
   }

@@ -38,7 +38,7 @@ record RelayContext(
     return getTransitTime().plus(getRoundTimeout().multipliedBy(timeoutCount));
   }
 
-  private Duration getRoundTimeout() {
+  Duration getRoundTimeout() {
     return Duration.ofMillis(manifest.getTimeouts().roundTimeoutMs());
   }
 }

@@ -21,8 +21,12 @@ final class RelayPeers implements AutoCloseable {
   static final String BLOBS_PATH = "/v1/relay/blobs";
   static final String SEED_PATH = "/v1/relay/seed";
   static final String PREVIEW_PATH = "/v1/relay/preview";
+  static final String PADDING_PATH = "/v1/relay/padding";
+  static final String RECEIPT_SUFFIX = "/receipt";
   static final int MAXIMUM_CONNECTION_COUNT = 16;
   static final Duration REQUEST_TIMEOUT = Duration.ofSeconds(30);
+
+  private static final Duration PADDING_TIMEOUT = Duration.ofSeconds(3);
 
   private final Vertx vertx;
   private final Manifest manifest;
@@ -38,8 +42,8 @@ final class RelayPeers implements AutoCloseable {
   }
 
   /** Returns a future that succeeds when {@code peer} claims to have the whole blob. */
-  CompletableFuture<?> announceBlob(TrusteeId peer, BlobDescriptor descriptor) {
-    return getEndpoint(peer).post(BLOBS_PATH, descriptor.toBytes(), 0, REQUEST_TIMEOUT);
+  CompletableFuture<?> announceBlob(TrusteeId peer, byte[] announcement) {
+    return getEndpoint(peer).post(BLOBS_PATH, announcement, 0, REQUEST_TIMEOUT);
   }
 
   void announceSeed(TrusteeId peer, Hash seed) {
@@ -53,13 +57,27 @@ final class RelayPeers implements AutoCloseable {
   /** Requests a chunk, which the caller must check. Cancelling the future aborts the request. */
   CompletableFuture<Response> requestChunk(
       TrusteeId peer, BlobDescriptor descriptor, int chunkIndex) {
-    String path = BLOBS_PATH + "/" + descriptor.getId() + "/" + chunkIndex;
+    String path = getChunkPath(descriptor, chunkIndex);
     return getEndpoint(peer).get(path, descriptor.getChunkByteCount(chunkIndex), REQUEST_TIMEOUT);
+  }
+
+  /** Tells the holder that a chunk has arrived. A lost receipt only delays another chunk. */
+  void sendReceipt(TrusteeId holder, BlobDescriptor descriptor, int chunkIndex) {
+    String path = getChunkPath(descriptor, chunkIndex) + RECEIPT_SUFFIX;
+    var _ = getEndpoint(holder).post(path, new byte[0], 0, REQUEST_TIMEOUT);
+  }
+
+  CompletableFuture<?> sendPadding(TrusteeId peer, byte[] padding) {
+    return getEndpoint(peer).post(PADDING_PATH, padding, 0, PADDING_TIMEOUT);
   }
 
   @Override
   public void close() {
     endpoints.values().forEach(HttpEndpoint::close);
+  }
+
+  private static String getChunkPath(BlobDescriptor descriptor, int chunkIndex) {
+    return BLOBS_PATH + "/" + descriptor.getId() + "/" + chunkIndex;
   }
 
   private HttpEndpoint getEndpoint(TrusteeId peer) {

@@ -8,7 +8,6 @@ import java.util.function.UnaryOperator;
 import org.mixvote.common.ByteReader;
 import org.mixvote.common.Hash;
 import org.mixvote.election.participant.TrusteeId;
-import org.mixvote.tlog.blob.BlobDescriptor;
 import org.mixvote.transport.Futures;
 import org.mixvote.transport.http.HttpStatusException;
 import org.mixvote.transport.http.Request;
@@ -40,20 +39,37 @@ final class RelayRoutes {
     int requestCount = context.manifest().getTrustees().size() * REQUEST_COUNT_PER_CLIENT;
     RequestLimit limit = new RequestLimit("relay", requestCount, REQUEST_COUNT_PER_CLIENT);
     router.addPost(
-        RelayPeers.BLOBS_PATH, BlobDescriptor.MAXIMUM_BYTE_COUNT, limit, this::acceptAnnouncement);
+        RelayPeers.BLOBS_PATH,
+        BlobAnnouncement.MAXIMUM_BYTE_COUNT,
+        limit,
+        this::acceptAnnouncement);
     router.addPost(RelayPeers.SEED_PATH, Hash.BYTE_COUNT, limit, this::acceptSeed);
     router.addPost(RelayPeers.PREVIEW_PATH, Hash.BYTE_COUNT, limit, this::acceptPreview);
     router.addGet(
         RelayPeers.BLOBS_PATH + "/:id/:chunk", limit, chunkDecorator.apply(this::serveChunk));
+    router.addPost(
+        RelayPeers.BLOBS_PATH + "/:id/:chunk" + RelayPeers.RECEIPT_SUFFIX,
+        0,
+        limit,
+        this::acceptReceipt);
+    router.addPost(
+        RelayPeers.PADDING_PATH,
+        ConnectionWarmer.PADDING_BYTE_COUNT,
+        limit,
+        _ -> CompletableFuture.completedFuture(Response.ofNoContent()));
   }
 
   private CompletableFuture<Response> acceptAnnouncement(Request request) {
     TrusteeId sender = TrusteeRequests.identifySender(context.manifest(), request);
-    BlobDescriptor descriptor = BlobDescriptor.fromBytes(request.getBody());
-    return awaitLease(sender)
+    BlobAnnouncement announcement = BlobAnnouncement.fromBytes(request.getBody());
+    announcement.assignment().requireValid(context.manifest());
+    Hash inputHash = announcement.assignment().inputHash();
+    return awaitTransfer(
+            () -> registry.findOpenTransfer(sender).filter(open -> open.allowsInput(inputHash)),
+            sender + " holds no lease of list " + inputHash + " and is not next")
         .thenComposeAsync(
             transfer -> {
-              CompletableFuture<?> storage = transfer.receiveBlob(descriptor);
+              CompletableFuture<?> storage = transfer.receiveBlob(announcement);
               registry.notifyWaiters();
               return translateFailure(storage.thenApply(_ -> Response.ofNoContent()));
             },
@@ -63,7 +79,7 @@ final class RelayRoutes {
   private CompletableFuture<Response> acceptSeed(Request request) {
     TrusteeId sender = TrusteeRequests.identifySender(context.manifest(), request);
     Hash seed = ByteReader.decodeFully(request.getBody(), ByteReader::readHash);
-    return awaitLease(sender)
+    return awaitTransfer(() -> registry.findLiveTransfer(sender), sender + " holds no lease")
         .thenAccept(transfer -> transfer.getAnnouncements().recordSeed(seed))
         .thenApply(_ -> Response.ofNoContent());
   }
@@ -71,9 +87,18 @@ final class RelayRoutes {
   private CompletableFuture<Response> acceptPreview(Request request) {
     TrusteeId sender = TrusteeRequests.identifySender(context.manifest(), request);
     Hash outputHash = ByteReader.decodeFully(request.getBody(), ByteReader::readHash);
+    return awaitTransfer(() -> registry.findOpenTransfer(sender), sender + " is not next")
+        .thenAccept(transfer -> transfer.getAnnouncements().recordPreview(outputHash))
+        .thenApply(_ -> Response.ofNoContent());
+  }
+
+  private CompletableFuture<Response> acceptReceipt(Request request) {
+    TrusteeId sender = TrusteeRequests.identifySender(context.manifest(), request);
+    Hash blobId = Hash.fromHex(request.getPathParameter("id"));
+    int chunkIndex = (int) request.getLongPathParameter("chunk");
     registry
-        .findLiveTransfer()
-        .ifPresent(transfer -> transfer.getAnnouncements().recordPreview(sender, outputHash));
+        .findTransfer(blobId)
+        .ifPresent(transfer -> transfer.recordReceipt(sender, blobId, chunkIndex));
     return CompletableFuture.completedFuture(Response.ofNoContent());
   }
 
@@ -85,10 +110,6 @@ final class RelayRoutes {
             () -> registry.findTransfer(blobId), "blob " + blobId + " is not announced")
         .thenCompose(transfer -> translateFailure(transfer.serveChunk(sender, blobId, chunkIndex)))
         .thenApply(Response::ofBytes);
-  }
-
-  private CompletableFuture<LeaseTransfer> awaitLease(TrusteeId holder) {
-    return awaitTransfer(() -> registry.findLiveTransfer(holder), holder + " holds no lease");
   }
 
   private CompletableFuture<LeaseTransfer> awaitTransfer(

@@ -2,8 +2,10 @@ package org.mixvote.trustee.relay;
 
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.Comparator;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import java.util.SplittableRandom;
 import org.mixvote.election.manifest.Manifest;
@@ -23,13 +25,20 @@ public final class StripePlan {
   private static final int SUBSTITUTE_COUNT = 2;
 
   private final TrusteeId holder;
+  private final RelayAssignment assignment;
+  private final List<TrusteeId> receivers;
   private final List<TrusteeId> relays;
+  private final int firstDirectSequenceNumber;
   private final List<TrusteeId> replicas;
   private final int weakQuorumSize;
 
-  StripePlan(Manifest manifest, TrusteeId holder) {
+  StripePlan(
+      Manifest manifest, TrusteeId holder, RelayAssignment assignment, int outputChunkCount) {
     this.holder = holder;
-    this.relays = manifest.getTrustees().stream().filter(id -> !id.equals(holder)).toList();
+    this.assignment = assignment;
+    this.receivers = manifest.getTrustees().stream().filter(id -> !id.equals(holder)).toList();
+    this.relays = receivers.stream().filter(id -> !isExcluded(id)).toList();
+    this.firstDirectSequenceNumber = outputChunkCount + relays.size();
     this.replicas = manifest.getCommittee(Role.REPLICA).getMembers();
     this.weakQuorumSize = manifest.getLogIdentity().getWeakQuorumSize();
   }
@@ -41,6 +50,29 @@ public final class StripePlan {
 
   TrusteeId getHolder() {
     return holder;
+  }
+
+  RelayAssignment getAssignment() {
+    return assignment;
+  }
+
+  List<TrusteeId> getReceivers() {
+    return receivers;
+  }
+
+  boolean isSuccessor(TrusteeId trustee) {
+    return assignment.successor().equals(Optional.of(trustee));
+  }
+
+  /** Returns the first element of {@link #listSources}. */
+  TrusteeId getFirstSource(TrusteeId receiver, int sequenceNumber) {
+    TrusteeId relay = getRelay(sequenceNumber);
+    return relay.equals(receiver) || isDirect(receiver, sequenceNumber) ? holder : relay;
+  }
+
+  /** Returns the position of a chunk in the order in which the holder sends; ties are allowed. */
+  int getPriority(TrusteeId receiver, int sequenceNumber) {
+    return isDirect(receiver, sequenceNumber) ? firstDirectSequenceNumber - 1 : sequenceNumber;
   }
 
   List<TrusteeId> getRelays() {
@@ -66,7 +98,8 @@ public final class StripePlan {
   /**
    * Returns the sources that {@code receiver} tries, in order. A replica's list ends with the
    * holder, so storage depends on nobody else. A mixer's list includes an honest replica, and the
-   * holder only for its own stripe, so that all mixers together can draw one copy from the holder.
+   * holder only for its own stripe, so that all mixers together can draw one copy from the holder,
+   * and the successor a second one of the reply.
    */
   List<TrusteeId> listSources(TrusteeId receiver, int sequenceNumber) {
     TrusteeId relay = getRelay(sequenceNumber);
@@ -76,7 +109,9 @@ public final class StripePlan {
     // Successive chunks of one stripe have different backups.
     Collections.rotate(
         backups, (sequenceNumber / relays.size()) + (sequenceNumber % relays.size()));
+    backups.sort(Comparator.comparing(this::isExcluded));
     Set<TrusteeId> sources = new LinkedHashSet<>();
+    sources.add(getFirstSource(receiver, sequenceNumber));
     sources.add(isOwnStripe ? holder : relay);
     if (receiver.isMixer()) {
       if (!isOwnStripe) {
@@ -91,5 +126,17 @@ public final class StripePlan {
       sources.add(holder);
     }
     return List.copyOf(sources);
+  }
+
+  /**
+   * The successor sends its output once the proof is published. One chunk of the reply from each
+   * relay shows that, and the rest arrives sooner from the holder.
+   */
+  private boolean isDirect(TrusteeId receiver, int sequenceNumber) {
+    return isSuccessor(receiver) && sequenceNumber >= firstDirectSequenceNumber;
+  }
+
+  private boolean isExcluded(TrusteeId trustee) {
+    return assignment.excludedRelays().contains(trustee);
   }
 }

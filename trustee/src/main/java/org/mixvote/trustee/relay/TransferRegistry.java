@@ -1,28 +1,30 @@
 package org.mixvote.trustee.relay;
 
 import java.util.List;
-import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import org.mixvote.common.Hash;
 import org.mixvote.election.manifest.Committee;
 import org.mixvote.election.participant.Role;
 import org.mixvote.election.participant.TrusteeId;
+import org.mixvote.election.state.BlobShape;
 import org.mixvote.election.state.ElectionSnapshot;
 import org.mixvote.election.state.cascade.Cascade;
 import org.mixvote.election.state.cascade.Lease;
 import org.mixvote.tlog.blob.BlobReference;
 
-/** The transfers of the most recent leases, and the requests that wait for one. Thread-safe. */
+/**
+ * The transfers of the previous, the live and the expected next lease, and the requests that wait
+ * for one. Thread-safe.
+ */
 final class TransferRegistry implements AutoCloseable {
-  /** Lets a trustee that is one step behind read from memory: 98 bytes a ballot for each lease. */
-  private static final int RETAINED_LEASE_COUNT = 2;
-
-  /** How many minimum hedge delays the download of a logged blob may outlast its lease. */
+  /** How many minimum hedge delays the transfer of a logged blob may outlast its lease. */
   private static final int TRAILING_HEDGE_COUNT = 3;
 
   private record Waiter<T>(Supplier<Optional<T>> query, CompletableFuture<T> result) {
@@ -33,16 +35,19 @@ final class TransferRegistry implements AutoCloseable {
 
   private final RelayContext context;
   private final SuspendedRelays suspensions;
-  private final List<LeaseTransfer> transfers = new CopyOnWriteArrayList<>();
 
   /** Bounded by the request limit of the routes. */
   private final Set<Waiter<?>> waiters = ConcurrentHashMap.newKeySet();
 
-  /** Announced under a lease that has ended, and not logged: at most two for each lease. */
+  /** Announced under a lease that has ended, and not logged: at most four for each lease. */
   private final Set<BlobReference> unloggedBlobs = ConcurrentHashMap.newKeySet();
 
+  /** Lets a trustee that is one step behind read from memory. */
+  private volatile Optional<LeaseTransfer> previousTransfer = Optional.empty();
+
   private volatile Optional<LeaseTransfer> liveTransfer = Optional.empty();
-  private long logSize;
+  private volatile Optional<LeaseTransfer> nextTransfer = Optional.empty();
+  private volatile @Nullable ElectionSnapshot newestSnapshot;
   private boolean isClosed;
 
   TransferRegistry(RelayContext context) {
@@ -59,16 +64,42 @@ final class TransferRegistry implements AutoCloseable {
     }
   }
 
-  Optional<LeaseTransfer> findLiveTransfer() {
-    return liveTransfer;
-  }
-
   Optional<LeaseTransfer> findLiveTransfer(TrusteeId holder) {
-    return liveTransfer.filter(transfer -> transfer.getLease().holder().equals(holder));
+    return liveTransfer.filter(transfer -> transfer.getHolder().equals(holder));
   }
 
+  /** Returns the transfer of the lease that {@code holder} has or is expected to get next. */
+  Optional<LeaseTransfer> findOpenTransfer(TrusteeId holder) {
+    // A transfer moves from next to live to previous, so this order of reads never misses it.
+    return nextTransfer
+        .filter(transfer -> transfer.getHolder().equals(holder))
+        .or(() -> findLiveTransfer(holder));
+  }
+
+  /** Prefers the oldest, so that a later holder cannot capture the readers of a blob. */
   Optional<LeaseTransfer> findTransfer(Hash blobId) {
-    return transfers.stream().filter(transfer -> transfer.findBlob(blobId).isPresent()).findFirst();
+    return List.of(nextTransfer, liveTransfer, previousTransfer).reversed().stream()
+        .flatMap(Optional::stream)
+        .filter(transfer -> transfer.findBlob(blobId).isPresent())
+        .findFirst();
+  }
+
+  /** Selects the relays of this trustee's shuffle of {@code inputHash}. */
+  synchronized RelayAssignment assignRelays(Hash inputHash) {
+    Cascade cascade = getSnapshot().cascade().orElseThrow();
+    Optional<TrusteeId> successor =
+        Stream.of(cascade.predictNextHolder(), cascade.predictSecondHolder())
+            .flatMap(Optional::stream)
+            .filter(trustee -> allowsEarlyTransfer(trustee) && !trustee.equals(context.self()))
+            .findFirst();
+    Stream<TrusteeId> slowMixers =
+        cascade.getLeaseHistory().getLast().lease().slowMixers().stream();
+    return RelayAssignment.create(
+        context.manifest(),
+        context.self(),
+        inputHash,
+        successor,
+        Stream.concat(suspensions.listSuspendedRelays().stream(), slowMixers));
   }
 
   boolean isUnlogged(BlobReference reference) {
@@ -93,52 +124,97 @@ final class TransferRegistry implements AutoCloseable {
   public void close() {
     synchronized (this) {
       isClosed = true;
-      liveTransfer = Optional.empty();
-      discardTransfers(0);
+      discardTransfers();
     }
     notifyWaiters();
   }
 
-  /** Returns whether the live lease has changed. */
+  /** Returns whether the open transfers have changed. */
   private synchronized boolean updateLease(ElectionSnapshot snapshot) {
-    if (isClosed || snapshot.logSize() <= logSize) {
+    if (isClosed || (newestSnapshot != null && snapshot.logSize() <= getSnapshot().logSize())) {
       return false;
     }
-    logSize = snapshot.logSize();
+    newestSnapshot = snapshot;
     unloggedBlobs.removeIf(snapshot.blobs()::contains);
-    boolean hasChanged = replaceLiveTransfer(snapshot);
+    List<Optional<LeaseTransfer>> earlier = List.of(liveTransfer, nextTransfer);
+    snapshot.cascade().ifPresent(this::updateTransfers);
     if (snapshot.getOutcome().isPresent()) {
-      discardTransfers(0);
+      discardTransfers();
     }
-    return hasChanged;
+    return !earlier.equals(List.of(liveTransfer, nextTransfer));
   }
 
-  private boolean replaceLiveTransfer(ElectionSnapshot snapshot) {
-    Optional<Lease> lease = snapshot.cascade().flatMap(Cascade::getLease);
-    if (lease.equals(liveTransfer.map(LeaseTransfer::getLease))) {
-      return false;
+  private void updateTransfers(Cascade cascade) {
+    Optional<Lease> lease = cascade.getLease();
+    if (!lease.equals(liveTransfer.flatMap(LeaseTransfer::findLease))) {
+      liveTransfer.ifPresent(this::retireTransfer);
+      liveTransfer = lease.map(this::startLeasedTransfer);
     }
+    Optional<TrusteeId> nextHolder =
+        cascade
+            .predictNextHolder()
+            .filter(holder -> allowsEarlyTransfer(holder) && !cascade.getLeaseHistory().isEmpty());
+    if (!nextHolder.equals(nextTransfer.map(LeaseTransfer::getHolder))) {
+      discardNextTransfer();
+      nextTransfer = nextHolder.map(this::createTransfer);
+    }
+  }
+
+  private void retireTransfer(LeaseTransfer ended) {
+    suspensions.recordLease(ended.getSkippedRelays());
     long trailingMs = TRAILING_HEDGE_COUNT * context.getMinimumHedgeDelay().toMillis();
-    liveTransfer.ifPresent(
-        ended -> context.vertx().setTimer(trailingMs, _ -> ended.abortDownloads()));
-    liveTransfer.ifPresent(ended -> ended.endLease(snapshot.blobs(), unloggedBlobs));
-    liveTransfer = lease.map(live -> addTransfer(live, snapshot));
-    return true;
+    context.vertx().setTimer(trailingMs, _ -> discardEndedTransfer(ended));
+    ended.endLease(unloggedBlobs);
+    previousTransfer.ifPresent(LeaseTransfer::abortDownloads);
+    previousTransfer = Optional.of(ended);
   }
 
-  private LeaseTransfer addTransfer(Lease lease, ElectionSnapshot snapshot) {
-    Map<TrusteeId, RelayFault> suspendedRelays =
-        suspensions.advanceLease(
-            transfers.isEmpty() ? Map.of() : transfers.getFirst().getSkippedRelays());
-
-    discardTransfers(RETAINED_LEASE_COUNT - 1);
-    transfers.addFirst(new LeaseTransfer(context, lease, snapshot, suspendedRelays));
-    return transfers.getFirst();
+  private synchronized void discardEndedTransfer(LeaseTransfer ended) {
+    ended.abortDownloads();
+    previousTransfer = previousTransfer.filter(previous -> !previous.equals(ended));
   }
 
-  private void discardTransfers(int retainedCount) {
-    while (transfers.size() > retainedCount) {
-      transfers.removeLast().abortDownloads();
+  private LeaseTransfer startLeasedTransfer(Lease lease) {
+    if (nextTransfer.isPresent() && nextTransfer.get().acceptLease(lease)) {
+      liveTransfer = nextTransfer;
+      nextTransfer = Optional.empty();
+      return liveTransfer.orElseThrow();
     }
+    discardNextTransfer();
+    LeaseTransfer transfer = createTransfer(lease.holder());
+    transfer.acceptLease(lease);
+    return transfer;
+  }
+
+  private LeaseTransfer createTransfer(TrusteeId holder) {
+    return new LeaseTransfer(
+        context,
+        holder,
+        BlobShape.ofShuffle(context.manifest(), getSnapshot().turnout().voterCount()),
+        () -> getSnapshot().blobs(),
+        suspensions.getRepeatedlyFaultyRelays());
+  }
+
+  /** Sending early needs secrets that depend on the input, which may never be leased. */
+  private boolean allowsEarlyTransfer(TrusteeId holder) {
+    return holder.isMixer() && !context.manifest().getShuffleScheme().hasCommitments();
+  }
+
+  private ElectionSnapshot getSnapshot() {
+    return Objects.requireNonNull(newestSnapshot);
+  }
+
+  private void discardNextTransfer() {
+    nextTransfer.ifPresent(transfer -> transfer.endLease(unloggedBlobs));
+    nextTransfer.ifPresent(LeaseTransfer::abortDownloads);
+    nextTransfer = Optional.empty();
+  }
+
+  private void discardTransfers() {
+    discardNextTransfer();
+    liveTransfer.ifPresent(LeaseTransfer::abortDownloads);
+    previousTransfer.ifPresent(LeaseTransfer::abortDownloads);
+    liveTransfer = Optional.empty();
+    previousTransfer = Optional.empty();
   }
 }

@@ -6,7 +6,10 @@ import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.mixvote.common.Hash;
 import org.mixvote.election.participant.TrusteeId;
 import org.mixvote.election.testing.TestElection;
 
@@ -14,7 +17,11 @@ import org.mixvote.election.testing.TestElection;
 class StripePlanTest {
   private static final int CHUNK_COUNT = 734;
   private static final StripePlan PLAN =
-      new StripePlan(new TestElection(7, 40, 10).getManifest(), TrusteeId.ofMixer(39));
+      new StripePlan(
+          new TestElection(7, 40, 10).getManifest(),
+          TrusteeId.ofMixer(39),
+          RelayAssignment.ofAllRelays(Hash.compute()),
+          0);
 
   @Test
   void chunksOfSkippedRelaysAreSpreadOverAllOtherTrustees() {
@@ -41,6 +48,26 @@ class StripePlanTest {
         assertThat(source).isEqualTo(PLAN.getHolder());
       }
     }
+  }
+
+  @Test
+  void successorGetsOneChunkOfTheReplyFromEachRelayAndTheRestFromTheHolder() {
+    TrusteeId holder = TrusteeId.ofMixer(0);
+    TrusteeId successor = TrusteeId.ofMixer(1);
+    RelayAssignment assignment =
+        new RelayAssignment(Hash.compute(), List.of(successor), Optional.of(successor));
+    StripePlan plan =
+        new StripePlan(new TestElection(7, 40, 10).getManifest(), holder, assignment, 489);
+    List<TrusteeId> sources =
+        IntStream.range(0, 622)
+            .mapToObj(index -> plan.listSources(successor, index).getFirst())
+            .toList();
+
+    assertThat(sources.subList(0, 489)).doesNotContain(holder, successor);
+    assertThat(sources.subList(489, 534)).containsExactlyInAnyOrderElementsOf(plan.getRelays());
+    assertThat(sources.subList(534, 622)).containsOnly(holder);
+    assertThat(plan.getPriority(successor, 621))
+        .isLessThan(plan.getPriority(plan.getRelay(534), 534));
   }
 
   private static TrusteeId selectSource(TrusteeId receiver, int sequenceNumber) {

@@ -5,14 +5,16 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.mixvote.common.Hash;
 import org.mixvote.election.participant.TrusteeId;
 import org.mixvote.election.testing.TestElection;
 
 /** Mixer 1 receives two chunks from each of 6 mixers and 4 replicas. */
 class StripeProgressTest {
   private static final int CHUNK_COUNT = 20;
+  private static final RelayAssignment ASSIGNMENT = RelayAssignment.ofAllRelays(Hash.compute());
   private static final StripePlan PLAN =
-      new StripePlan(new TestElection(4, 7, 10).getManifest(), TrusteeId.ofMixer(0));
+      new StripePlan(new TestElection(4, 7, 10).getManifest(), TrusteeId.ofMixer(0), ASSIGNMENT, 0);
 
   private final StripeProgress progress = new StripeProgress(PLAN, TrusteeId.ofMixer(1));
 
@@ -56,7 +58,8 @@ class StripeProgressTest {
     TrusteeId holder = TrusteeId.ofReplica(0);
     StripeProgress holderProgress =
         new StripeProgress(
-            new StripePlan(new TestElection(1, 2, 10).getManifest(), holder), holder);
+            new StripePlan(new TestElection(1, 2, 10).getManifest(), holder, ASSIGNMENT, 0),
+            holder);
     holderProgress.updateMedian(100);
 
     assertThat(holderProgress.getLagNanos(0, 250)).isZero();

@@ -2,44 +2,56 @@ package org.mixvote.trustee.relay;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.mixvote.election.participant.TrusteeId.ofMixer;
-import static org.mixvote.trustee.relay.RelayFault.FAILED;
-import static org.mixvote.trustee.relay.RelayFault.LAGGING;
 
-import java.util.Map;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Set;
 import org.junit.jupiter.api.Test;
-import org.mixvote.election.participant.TrusteeId;
 
 class SuspendedRelaysTest {
   private final SuspendedRelays suspensions = new SuspendedRelays(2);
 
   @Test
-  void suspensionsLastForTheWholeCascade() {
-    Map<TrusteeId, RelayFault> skippedRelays = Map.of(ofMixer(1), FAILED, ofMixer(2), LAGGING);
-    for (int leaseIndex = 0; leaseIndex < 100; leaseIndex++) {
-      assertThat(suspensions.advanceLease(skippedRelays)).isEqualTo(skippedRelays);
+  void relayWithOneFaultIsNeverSkippedInAdvanceAndReturnsAfterFourLeases() {
+    suspensions.recordLease(Set.of(ofMixer(1)));
+    for (int leaseIndex = 0; leaseIndex < 4; leaseIndex++) {
+      assertThat(suspensions.listSuspendedRelays()).containsExactly(ofMixer(1));
+      assertThat(suspensions.getRepeatedlyFaultyRelays()).isEmpty();
+      suspensions.recordLease(Set.of());
     }
+
+    assertThat(suspensions.listSuspendedRelays()).isEmpty();
   }
 
   @Test
-  void onlyAFailedRelayTakesASlotAndPrefersThatOfALaggingOne() {
-    suspensions.advanceLease(Map.of(ofMixer(1), FAILED));
-    suspensions.advanceLease(Map.of(ofMixer(2), LAGGING));
+  void relayThatAlwaysFailsIsTriedInThreeOfFortyLeases() {
+    List<Integer> triedLeaseIndexes = new ArrayList<>();
+    for (int leaseIndex = 0; leaseIndex < 40; leaseIndex++) {
+      if (suspensions.listSuspendedRelays().isEmpty()) {
+        triedLeaseIndexes.add(leaseIndex);
+      }
+      suspensions.recordLease(Set.of(ofMixer(1)));
+    }
 
-    assertThat(suspensions.advanceLease(Map.of(ofMixer(3), LAGGING)))
-        .containsOnlyKeys(ofMixer(1), ofMixer(2));
-    assertThat(suspensions.advanceLease(Map.of(ofMixer(4), FAILED)))
-        .containsOnlyKeys(ofMixer(1), ofMixer(4));
-    assertThat(suspensions.advanceLease(Map.of(ofMixer(5), FAILED)))
-        .containsOnlyKeys(ofMixer(4), ofMixer(5));
+    assertThat(triedLeaseIndexes).containsExactly(0, 5, 22);
+    assertThat(suspensions.getRepeatedlyFaultyRelays()).containsExactly(ofMixer(1));
+  }
+
+  @Test
+  void relaysWithMoreFaultsTakeTheSlots() {
+    for (int leaseIndex = 0; leaseIndex < 6; leaseIndex++) {
+      suspensions.recordLease(Set.of(ofMixer(3)));
+    }
+    suspensions.recordLease(Set.of(ofMixer(1), ofMixer(2)));
+
+    assertThat(suspensions.listSuspendedRelays()).containsExactly(ofMixer(3), ofMixer(1));
   }
 
   @Test
   void holderThatStarvesManyRelaysSuspendsNone() {
-    suspensions.advanceLease(Map.of(ofMixer(1), FAILED));
+    suspensions.recordLease(Set.of(ofMixer(1)));
+    suspensions.recordLease(Set.of(ofMixer(2), ofMixer(3), ofMixer(4)));
 
-    assertThat(
-            suspensions.advanceLease(
-                Map.of(ofMixer(2), FAILED, ofMixer(3), FAILED, ofMixer(4), FAILED)))
-        .containsOnlyKeys(ofMixer(1));
+    assertThat(suspensions.listSuspendedRelays()).containsExactly(ofMixer(1));
   }
 }

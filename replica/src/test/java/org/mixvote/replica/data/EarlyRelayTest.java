@@ -1,0 +1,155 @@
+package org.mixvote.replica.data;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.io.IOException;
+import java.time.Duration;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.mixvote.board.blob.BlobStore;
+import org.mixvote.common.Hash;
+import org.mixvote.election.participant.TrusteeId;
+import org.mixvote.election.testing.TestElection;
+import org.mixvote.tlog.blob.Blob;
+import org.mixvote.tlog.blob.MemoryBlob;
+import org.mixvote.transport.Futures;
+import org.mixvote.trustee.relay.Announcements;
+import org.mixvote.trustee.relay.BlobAnnouncement;
+import org.mixvote.trustee.relay.BlobRelay;
+import org.mixvote.trustee.relay.RelayAssignment;
+
+/** The next holder sends ahead of its lease. */
+class EarlyRelayTest extends RelayFixture {
+  private static final TrusteeId OBSERVER = TrusteeId.ofMixer(1);
+
+  EarlyRelayTest() {
+    super(TestElection.VERSION_4_RULE_SETTINGS);
+  }
+
+  @BeforeEach
+  void queueNextHolder() {
+    driver.postReady(NEXT_HOLDER);
+  }
+
+  @Test
+  void earlyOutputIsStoredOnlyUnderItsLeaseAndIsNotSentAgain() throws IOException {
+    startRelays(Map.of());
+    sendAhead(driver.getLease().inputHash(), countReads(OUTPUT));
+    for (int index = 0; index < cluster.services.size(); index++) {
+      BlobRelay replica = cluster.services.get(index).getRelay();
+      assertThat(replica.getEarlyAnnouncements(NEXT_HOLDER).awaitOutput()).isPresent();
+      assertReceived(replica);
+      BlobStore store = BlobStore.open(directory.resolve("replica-" + index));
+      assertThat(store.findDescriptor(OUTPUT.getReference().id())).isEmpty();
+    }
+    Announcements early = getRelay(OBSERVER).getEarlyAnnouncements(NEXT_HOLDER);
+    int earlyChunkCount = sentChunkCount.get();
+
+    driver.expireLease();
+    publishState();
+    uploadOutput();
+
+    assertThat(getRelay(OBSERVER).getAnnouncements(driver.getLease())).isSameAs(early);
+    assertThat(sentChunkCount).hasValue(earlyChunkCount);
+  }
+
+  @Test
+  void earlyOutputOfAnotherInputIsDiscardedAndDoesNotBlockTheLeasedOne() throws IOException {
+    MemoryBlob staleOutput = createBlob(2 * BALLOT_COUNT, 2);
+    startRelays(Map.of());
+    sendAhead(Hash.compute(), staleOutput);
+    assertThat(getRelay(OBSERVER).getEarlyAnnouncements(NEXT_HOLDER).awaitOutput()).isPresent();
+
+    driver.expireLease();
+    publishState();
+    uploadOutput();
+
+    assertThat(getRelay(OBSERVER).getAnnouncements(driver.getLease()).awaitOutput())
+        .contains(OUTPUT.getReference());
+    assertReceived(getRelay(OBSERVER));
+    assertThatThrownBy(() -> getRelay(OBSERVER).openBlob(staleOutput.getReference(), NO_BOARD))
+        .hasMessageContaining("without logging it");
+  }
+
+  @Test
+  void onlyTheNextHolderSendsAheadAndOnlyOnce() throws IOException {
+    driver.postReady(TrusteeId.ofMixer(3));
+    startRelays(Map.of());
+    assertRefused(announceBlob(TrusteeId.ofMixer(3), OUTPUT), "no_transfer");
+
+    sendAhead(driver.getLease().inputHash(), OUTPUT);
+
+    assertThat(getRelay(OBSERVER).getEarlyAnnouncements(NEXT_HOLDER).awaitOutput()).isPresent();
+    assertRefused(
+        announceBlob(NEXT_HOLDER, createBlob(2 * BALLOT_COUNT, 2)), "upload_not_expected");
+  }
+
+  @Test
+  void onlyTheFirstPreviewCountsUntilTheOutputIsAnnounced() throws IOException {
+    startRelays(Map.of());
+    Announcements announcements = getRelay(OBSERVER).getEarlyAnnouncements(NEXT_HOLDER);
+    Hash firstHash = Hash.compute();
+    getRelay(NEXT_HOLDER).previewOutput(OBSERVER, firstHash);
+    assertThat(announcements.awaitOutputHash()).contains(firstHash);
+
+    connect(NEXT_HOLDER, OBSERVER)
+        .post("/v1/relay/preview", new byte[Hash.BYTE_COUNT], 0, Duration.ofMinutes(1))
+        .join();
+    assertThat(announcements.awaitOutputHash()).contains(firstHash);
+
+    sendAhead(driver.getLease().inputHash(), OUTPUT);
+    assertThat(announcements.awaitOutput()).isPresent();
+    assertThat(announcements.awaitOutputHash()).contains(OUTPUT.getReference().id());
+  }
+
+  @Test
+  void successorHasNoStripe() throws IOException {
+    Set<Long> successorChunks = ConcurrentHashMap.newKeySet();
+    startRelays(
+        Map.of(
+            NEXT_HOLDER,
+            honest ->
+                request -> {
+                  successorChunks.add(request.getLongPathParameter("chunk"));
+                  return honest.handle(request);
+                }));
+    uploadOutput();
+
+    for (BlobRelay mixer : mixers) {
+      assertThat(mixer.getAnnouncements(driver.getLease()).awaitOutput()).isPresent();
+      assertReceived(mixer);
+    }
+    assertThat(successorChunks).isEmpty();
+  }
+
+  @Test
+  void holderCannotLeaveAllStripesToAFewRelays() {
+    startRelays(Map.of());
+    RelayAssignment assignment =
+        new RelayAssignment(
+            driver.getLease().inputHash(),
+            election.getManifest().getTrustees().subList(2, 7),
+            Optional.empty());
+    byte[] announcement = new BlobAnnouncement(assignment, OUTPUT.getDescriptor()).toBytes();
+
+    assertThatThrownBy(
+            () ->
+                Futures.await(
+                    connect(HOLDER, OBSERVER)
+                        .post("/v1/relay/blobs", announcement, 0, Duration.ofMinutes(1))))
+        .hasMessageContaining("5 relays are excluded, expected at most 4");
+  }
+
+  private void sendAhead(Hash inputHash, Blob blob) {
+    getRelay(NEXT_HOLDER).sendAhead(inputHash, blob);
+  }
+
+  private BlobRelay getRelay(TrusteeId mixer) {
+    return mixers.get(mixer.index());
+  }
+}
