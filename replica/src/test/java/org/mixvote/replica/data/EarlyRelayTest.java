@@ -18,6 +18,7 @@ import org.mixvote.election.testing.TestElection;
 import org.mixvote.tlog.blob.Blob;
 import org.mixvote.tlog.blob.MemoryBlob;
 import org.mixvote.transport.Futures;
+import org.mixvote.transport.http.HttpStatusException;
 import org.mixvote.trustee.relay.Announcements;
 import org.mixvote.trustee.relay.BlobAnnouncement;
 import org.mixvote.trustee.relay.BlobRelay;
@@ -125,6 +126,37 @@ class EarlyRelayTest extends RelayFixture {
       assertReceived(mixer);
     }
     assertThat(successorChunks).isEmpty();
+  }
+
+  @Test
+  void relayThatFailedOnceGetsNoStripeFromTheNextHolderAndStillReceives() throws IOException {
+    MemoryBlob firstOutput = createBlob(2 * BALLOT_COUNT, 2);
+    Set<String> requestedBlobIds = ConcurrentHashMap.newKeySet();
+    startRelays(
+        Map.of(
+            OBSERVER,
+            _ ->
+                request -> {
+                  requestedBlobIds.add(request.getPathParameter("id"));
+                  throw new HttpStatusException(404, "not_found", "mock");
+                }));
+    getRelay(HOLDER)
+        .uploadBlob(election.getFirstEntryHash(), firstOutput, cluster.connectAsMixer())
+        .join();
+    for (BlobRelay relay : mixers) {
+      assertThat(relay.getAnnouncements(driver.getLease()).awaitOutput()).isPresent();
+      relay.openBlob(firstOutput.getReference(), NO_BOARD).readAllBytes();
+    }
+    driver.expireLease();
+    publishState();
+
+    uploadOutput();
+
+    for (BlobRelay relay : mixers) {
+      assertThat(relay.getAnnouncements(driver.getLease()).awaitOutput()).isPresent();
+      assertReceived(relay);
+    }
+    assertThat(requestedBlobIds).containsExactly(firstOutput.getReference().id().toHex());
   }
 
   @Test
