@@ -82,6 +82,27 @@ test("two replicas that answer only lookups delay the cast by less than 1 s", as
   assert.equal(new Set(listReplicas()).size, 3);
 });
 
+for (const latencyMs of [500, 1500, 3900]) {
+  test(`two replicas that take ${latencyMs} ms do not delay the cast`, async (context) => {
+    const { castVote } = startVoter(context, (index) => (index < 2 ? latencyMs : undefined));
+    assert.equal(await castVote(), CAST_LATENCY_MS);
+  });
+}
+
+test("a board that is slow everywhere gets no further request", async (context) => {
+  const { castVote, listReplicas } = startVoter(context, () => 1500);
+  await castVote();
+  assert.equal(listReplicas().length, 3);
+});
+
+test("a voter stays with a slow replica that has admitted it after a refusal", async (context) => {
+  const { castVote, listReplicas } = startVoter(context, (index) =>
+    index === 0 ? refuseRequest() : 1500,
+  );
+  await castVote();
+  assert.deepEqual(listReplicas(), [0, 1, 1, 1]);
+});
+
 test("a board whose casts are slow gets f + 1 of them", async (context) => {
   const { castVote, listCastTimesMs } = startVoter(context, (_, __, isCast) =>
     isCast ? 3900 : undefined,

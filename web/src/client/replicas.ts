@@ -11,6 +11,8 @@ const BOARD_ALLOWANCE_MS = 250;
 /** Silence for 1 to 1.5 times this long leads to another replica in any case. */
 const SILENCE_TIMEOUT_MS = 4000;
 const SLOW_LATENCY_MS = 1000;
+/** A replica that needs this long for a lookup would need about 1 s for a cast. */
+const DEMOTION_LATENCY_MS = 500;
 const OVERLOAD_MEMORY_MS = 30_000;
 const BACKOFF_MS = 1000;
 const MAXIMUM_BACKOFF_MS = 8000;
@@ -54,7 +56,7 @@ function addJitter(durationMs: number): number {
   return durationMs * (1 + Math.random() / 2);
 }
 
-/** One page's replicas. It stays with the one that answered last, whose connection is open. */
+/** One page's replicas. It stays with the one that answered last, unless that one was slow. */
 export class ReplicaPool {
   private rankedUrls: string[];
   private readonly faultCount: number;
@@ -62,6 +64,8 @@ export class ReplicaPool {
   private readonly retryTimesMs = new Map<string, number>();
   private fastestLatencyMs?: number;
   private lastLatencyMs = 0;
+  /** The next query leaves this replica, unless it is a poll. */
+  private slowUrl?: string;
   private overloadTimeMs = -Infinity;
   /** When the retry budget is full again. */
   private budgetTimeMs = 0;
@@ -100,6 +104,7 @@ export class ReplicaPool {
     const pendingUrls = new Set<string>();
     let failureCount = 0;
     let timer: ReturnType<typeof setTimeout>;
+    if (this.slowUrl && !isPoll) this.demoteReplica(this.slowUrl);
 
     return new Promise<T>((resolve, reject) => {
       const failQuery = (message: string) => {
@@ -116,6 +121,9 @@ export class ReplicaPool {
           responses.set(url, response);
           const result = query.handleResponse(response, url);
           if (result !== undefined) {
+            // After failures or refusals, the replica that has admitted this voter is the best one.
+            const isSlow = !query.body && this.lastLatencyMs >= DEMOTION_LATENCY_MS;
+            this.slowUrl = isSlow && failureCount === 0 && !this.isOverloaded() ? url : undefined;
             this.rankedUrls = [...new Set([url, ...this.rankedUrls])];
             controller.abort();
             resolve(result);

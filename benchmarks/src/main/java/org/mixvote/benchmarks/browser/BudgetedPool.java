@@ -21,6 +21,7 @@ final class BudgetedPool {
   private static final long BOARD_ALLOWANCE_MS = 250;
   private static final long SILENCE_TIMEOUT_MS = 4000;
   private static final long SLOW_LATENCY_MS = 1000;
+  private static final long DEMOTION_LATENCY_MS = 500;
   private static final long OVERLOAD_MEMORY_MS = 30_000;
   private static final long BACKOFF_MS = 1000;
   private static final long MAXIMUM_BACKOFF_MS = 8000;
@@ -40,6 +41,7 @@ final class BudgetedPool {
   private final Map<Origin, Long> retryTimesMs = new HashMap<>();
   private long fastestLatencyMs = Long.MAX_VALUE;
   private long lastLatencyMs;
+  private Optional<Origin> slowOrigin = Optional.empty();
   private long overloadTimeMs;
   private long budgetTimeMs;
   private long lastResponseTimeMs;
@@ -59,6 +61,7 @@ final class BudgetedPool {
 
   /** A poll asks no origin twice, and leaves a silent one only after the silence timeout. */
   <T> CompletableFuture<T> runQuery(Query<T> query, boolean isPoll) {
+    slowOrigin.filter(_ -> !isPoll).ifPresent(this::demoteOrigin);
     return new Run<>(query, isPoll).startRun();
   }
 
@@ -170,7 +173,7 @@ final class BudgetedPool {
                     if (failure != null) {
                       demoteOrigin(origin);
                     } else if (answer.isPresent()) {
-                      promoteOrigin(origin);
+                      rankAnsweringOrigin(origin);
                       result.complete(answer.get());
                     }
                     if (isPoll
@@ -183,6 +186,13 @@ final class BudgetedPool {
                             ? Outcome.PARTIAL
                             : Outcome.FAILED);
                   });
+    }
+
+    private void rankAnsweringOrigin(Origin origin) {
+      boolean isSlow = !query.isCast() && lastLatencyMs >= DEMOTION_LATENCY_MS;
+      boolean isOverloaded = System.currentTimeMillis() - overloadTimeMs < OVERLOAD_MEMORY_MS;
+      slowOrigin = Optional.of(origin).filter(_ -> isSlow && failureCount == 0 && !isOverloaded);
+      promoteOrigin(origin);
     }
 
     private void continueRun(Origin origin, Outcome outcome) {
