@@ -179,6 +179,51 @@ export function registerWatchingTests(testSite: SiteTest): void {
     },
   );
 
+  testSite("the forecast and the deadline are one replica's claims", async (page, { board }) => {
+    await page.clock.install({ time: BALLOT_TIME_MS });
+    board.getTimeMs = () => BALLOT_TIME_MS;
+    board.stage = "closed";
+    const timeMs = BALLOT_TIME_MS + 90_000;
+    const [deadline, resultTime] = await page.evaluate(
+      (timesMs) => timesMs.map((value) => new Date(value).toLocaleTimeString("en-GB")),
+      [timeMs, timeMs + 60_000],
+    );
+    const forecast = {
+      result_time_ms: timeMs + 60_000,
+      blocked: false,
+      deadlines: [MIXER, { role: "replica", index: 3 } as const].map((node) => ({
+        node,
+        time_ms: timeMs,
+      })),
+    };
+    board.alterStatus = (status) => ({
+      ...status,
+      waiting: { ...status.waiting, nodes: [MIXER, REPLICA] },
+    });
+    board.alterReport = (report) => ({ ...report, forecast });
+    await page.goto(WATCH_URL);
+    await inspectScreen(page, "watch-forecast", `The result is expected at about ${resultTime}`);
+    const text = await page.locator(".forecast").innerText();
+    assert.deepEqual(text.match(/awaited until [\d:]+/g), [`awaited until ${deadline}`]);
+    assert.match(
+      text,
+      /No deadline applies to replica 1.*one server, replica \d. This is not verified/s,
+    );
+
+    forecast.blocked = true;
+    await page.clock.fastForward(POLL_INTERVAL_MS);
+    await waitForText(page, "The count cannot finish with");
+    assert.doesNotMatch(await readScreen(page), /is expected/);
+  });
+
+  testSite("a claim cannot put the result before the close", async (page, { board }) => {
+    const forecast = { result_time_ms: Date.now(), blocked: true, deadlines: [] };
+    board.alterReport = (report) => ({ ...report, forecast });
+    await page.goto(WATCH_URL);
+    await waitForText(page, "What happens next");
+    assert.doesNotMatch(await readScreen(page), /is expected|cannot finish/);
+  });
+
   testSite(
     "a dead replica is named at the top, and each step has one row",
     async (page, { board }) => {

@@ -226,6 +226,12 @@ export const ENGLISH = {
   "next.embargoed":
     "All shuffles are verified. The ballots stay encrypted until the embargo on the result ends.",
   "next.embargo": "No ballot is decrypted before {time}.",
+  "forecast.result": "The result is expected at about {time}.",
+  "forecast.blocked":
+    "The count cannot finish with the servers and mixers that work now. Saved ballots are safe.",
+  "forecast.deadline": "{name} is awaited until {time} at the latest.",
+  "forecast.noDeadline":
+    "No deadline applies to {names}: the count goes on once enough have answered.",
   "turnout.title": "Turnout",
   "turnout.count": "{count} of {total} voters",
   "turnout.chart": "Turnout over time: from 0 on {start} to {count} on {end}",

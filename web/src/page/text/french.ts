@@ -232,6 +232,12 @@ export const FRENCH: typeof ENGLISH = {
   "next.embargoed":
     "Tous les mélanges sont vérifiés. Les bulletins restent chiffrés jusqu’à la fin de l’embargo sur le résultat.",
   "next.embargo": "Aucun bulletin n’est déchiffré avant le {time}.",
+  "forecast.result": "Le résultat est attendu vers {time}.",
+  "forecast.blocked":
+    "Le dépouillement ne peut pas se terminer avec les serveurs et mélangeurs actuellement en service. Les bulletins enregistrés sont en sécurité.",
+  "forecast.deadline": "L’attente de {name} prendra fin au plus tard à {time}.",
+  "forecast.noDeadline":
+    "Aucun délai ne s’applique à {names} : le dépouillement reprend dès que les réponses sont assez nombreuses.",
   "turnout.title": "Participation",
   "turnout.count": "{count} électeurs sur {total}",
   "turnout.chart": "Évolution de la participation : de 0 le {start} à {count} le {end}",

@@ -235,6 +235,12 @@ export const GERMAN: typeof ENGLISH = {
   "next.embargoed":
     "Alle Mischungen sind geprüft. Die Stimmen bleiben verschlüsselt, bis die Sperrfrist für das Ergebnis endet.",
   "next.embargo": "Vor dem {time} wird keine Stimme entschlüsselt.",
+  "forecast.result": "Das Ergebnis wird gegen {time} erwartet.",
+  "forecast.blocked":
+    "Mit den Servern und Mischern, die jetzt in Betrieb sind, kann die Auszählung nicht enden. Gespeicherte Stimmen sind sicher.",
+  "forecast.deadline": "Auf {name} wird längstens bis {time} gewartet.",
+  "forecast.noDeadline":
+    "Für {names} gilt keine Frist: Die Auszählung geht weiter, sobald genügend geantwortet haben.",
   "turnout.title": "Beteiligung",
   "turnout.count": "{count} von {total} Stimmberechtigten",
   "turnout.chart": "Beteiligung im Verlauf: von 0 am {start} auf {count} am {end}",

@@ -22,6 +22,13 @@ const claimsSchema = schema.object({
     since_time_ms: integer,
     next_step: schema.string(),
   }),
+  forecast: schema.optional(
+    schema.object({
+      result_time_ms: schema.optional(integer),
+      blocked: schema.boolean(),
+      deadlines: schema.array(schema.object({ node, time_ms: integer })),
+    }),
+  ),
   health: schema.object({
     nodes: schema.array(
       schema.object({

@@ -1,5 +1,5 @@
 /** One replica's unverified claims about the other nodes. */
-import type { Status, TrusteeId } from "../../client/status";
+import { hasClosed, type Status, type TrusteeId } from "../../client/status";
 import type { Election } from "../../protocol/manifest";
 import { Card, Notice } from "../components/layout";
 import { formatDateTime, getText } from "../text";
@@ -11,11 +11,6 @@ const NODE_TONES = {
   not_ready: "warning",
   unreachable: "danger",
   other_election: "danger",
-};
-/** The thresholds that the count waits for in each phase. */
-const THRESHOLDS_BY_PHASE: Partial<Record<Status["phase"], string>> = {
-  mixing: "shuffle",
-  decryption: "decryption",
 };
 
 interface HealthProperties {
@@ -34,8 +29,7 @@ export function FailureNotices({ status, ...properties }: HealthProperties & { s
   const { election, claims } = properties;
   const failedNodes = claims.health.nodes.filter(({ state }) => state !== "ready");
   const lackingRoles = claims.health.margins
-    .filter(({ threshold }) => threshold === THRESHOLDS_BY_PHASE[status.phase])
-    .filter((margin) => margin.available_count < margin.required_count)
+    .filter((margin) => hasClosed(status) && margin.available_count < margin.required_count)
     .map(({ role }) => role);
   const blockingNodes = failedNodes.filter(({ node }) => lackingRoles.includes(node.role));
   const nodes = blockingNodes.length

@@ -1,8 +1,7 @@
 import { useState } from "preact/hooks";
-import { hasClosed, type Status } from "../../client/status";
+import { hasClosed } from "../../client/status";
 import { STALE_AGE_MS, type StatusView } from "../../client/status-watcher";
-import type { Election } from "../../protocol/manifest";
-import { CancellationNotice, Card, Heading, Notice, Steps } from "../components/layout";
+import { CancellationNotice, Heading, Notice, Steps } from "../components/layout";
 import { useClock } from "../components/use-clock";
 import { useStatusView } from "../components/use-status-view";
 import { explainFailure } from "../problem";
@@ -10,10 +9,11 @@ import type { SectionProperties } from "../section";
 import { formatDateTime, getText, type MessageKey } from "../text";
 import { AuditCard } from "./audit-card";
 import { ResultCard, TurnoutCard } from "./charts";
-import { type Claims, parseClaims } from "./claims";
-import { formatAge, formatTime } from "./formats";
-import { FailureNotices, getSourceName, HealthCard } from "./health-card";
-import { CascadeCard, formatNames, isSameTrustee, OperatorCard } from "./trustees";
+import { parseClaims } from "./claims";
+import { formatAge } from "./formats";
+import { FailureNotices, HealthCard } from "./health-card";
+import { NextStepCard } from "./next-step-card";
+import { CascadeCard, OperatorCard } from "./trustees";
 import "../styles/watch.css";
 
 const STEP_NAMES: MessageKey[] = [
@@ -136,59 +136,4 @@ function StatusTime({
   const ageMs = useClock() + clockOffsetMs - timeMs;
   const age = !isLive && ageMs > STALE_AGE_MS ? ` (${formatAge(ageMs)})` : "";
   return <>{getText("watch.updated", { time: formatDateTime(timeMs, true) + age })}</>;
-}
-
-function NextStepCard({
-  election,
-  status,
-  claims,
-}: {
-  election: Election;
-  status: Status;
-  claims?: Claims;
-}) {
-  const { phase, embargo_time_ms: embargoTimeMs = 0 } = status;
-  if (phase === "finished") return null;
-  const { nodes, since_time_ms: sinceTimeMs } = status.waiting;
-  // While replicas wait for absent mixers, the log shows only that it lacks their own entries.
-  const claimedNodes = claims?.waiting.nodes ?? [];
-  const awaitsAbsentMixers =
-    phase === "mixing" &&
-    nodes.every(({ role }) => role === "replica") &&
-    claimedNodes.length > 0 &&
-    claimedNodes.every(
-      (node) =>
-        node.role === "mixer" &&
-        status.trustees.some(
-          (trustee) => isSameTrustee(trustee.node, node) && trustee.cascade === "absent",
-        ),
-    );
-  const names = formatNames(election, awaitsAbsentMixers ? claimedNodes : nodes);
-  return (
-    <Card title="next.title">
-      <p>
-        {getText(`next.${phase}`, {
-          opening: formatDateTime(status.open_time_ms),
-          closing: formatDateTime(status.close_time_ms),
-        })}
-      </p>
-      {embargoTimeMs > Math.max(status.board_time_ms, status.close_time_ms) && (
-        <p>{getText("next.embargo", { time: formatDateTime(embargoTimeMs) })}</p>
-      )}
-      {names && (
-        <p>
-          {getText("watch.waiting", { names, time: formatTime(sinceTimeMs, status.board_time_ms) })}
-        </p>
-      )}
-      {names && claims && (
-        <details>
-          <summary>{getText("next.detail")}</summary>
-          <p class="hint">
-            {getText("health.source", { source: getSourceName({ election, claims }) })}
-          </p>
-          <p lang="en">{claims.waiting.next_step}</p>
-        </details>
-      )}
-    </Card>
-  );
 }
