@@ -14,14 +14,14 @@ import { promisify } from "node:util";
 import { chromium, type Page } from "playwright-core";
 import { hex } from "../src/protocol/encoding";
 import { computeTrackingCode, parseReceipt } from "../src/protocol/receipt";
-import { castBallot, chooseAnswers, clickButton, SAVED, waitForText } from "./browser/steps";
+import { castBallot, chooseAnswers, clickButton, waitForText } from "./browser/steps";
 import { MockBoard } from "./mock/board";
 import { BUNDLE_FILE } from "./mock/site";
 
 const GENERATOR_COMMAND =
   "-Xmx256m -cp ../benchmarks/target/* org.mixvote.benchmarks.browser.BrowserLoad phase --duration=1 --ramp-duration=1 --think-time=5";
-/** After so slow a status neither client hedges within 4 s, so the machine's speed adds no request. */
-const STATUS_DELAY_MS = 1100;
+/** After so slow an answer neither client hedges within 4 s, so the machine's speed adds no request. */
+const LOOKUP_DELAY_MS = 1100;
 
 const runProgram = promisify(execFile);
 
@@ -30,8 +30,8 @@ interface Scenario {
   /** The index of the page's host: a replica, or the server after them. */
   pageHostIndex: number;
   hasMirror?: boolean;
-  /** The first cast gets status 503. */
-  refusesCast?: boolean;
+  /** The first status and the first cast are refused, so a client stays with a slow replica. */
+  isOverloaded?: boolean;
   generatorOptions: string[];
   visitPage(page: Page, pageUrl: string, board: MockBoard): Promise<unknown>;
 }
@@ -47,7 +47,7 @@ async function startServers(context: TestContext, directory: string, scenario: S
     board: new MockBoard(replicaCount),
     urls: [] as string[],
     connections: [] as { serverIndex: number; requests: string[] }[],
-    refusesCast: false,
+    refusedMethods: new Set<string>(),
   };
 
   async function answerRequest(serverIndex: number, request: Http2ServerRequest) {
@@ -65,11 +65,9 @@ async function startServers(context: TestContext, directory: string, scenario: S
         manifest: site.board.manifestText,
         status_urls: scenario.hasMirror ? site.urls.slice(-1) : undefined,
       });
-    if (url.pathname === "/v1/signed-status") await waitFor(STATUS_DELAY_MS);
-    if (body && site.refusesCast) {
-      site.refusesCast = false;
+    if (site.refusedMethods.delete(request.method))
       return Response.json({ error: "overloaded" }, { status: 503 });
-    }
+    if (!body) await waitFor(LOOKUP_DELAY_MS);
     return site.board.handleRequest(serverIndex % replicaCount, url, body);
   }
 
@@ -104,7 +102,7 @@ async function compareClients(context: TestContext, scenario: Scenario): Promise
   /** Replicas are chosen at random, so they are named by the order of their first use. */
   async function recordTrace(runClient: () => Promise<unknown>) {
     site.connections.length = 0;
-    site.refusesCast = scenario.refusesCast ?? false;
+    site.refusedMethods = new Set(scenario.isOverloaded ? ["GET", "POST"] : []);
     await runClient();
     const serverIndexes = [...new Set(site.connections.map(({ serverIndex }) => serverIndex))];
     return site.connections.map(({ serverIndex, requests }) => ({
@@ -160,7 +158,7 @@ const VOTER: Omit<Scenario, "pageHostIndex"> = {
   async visitPage(page, pageUrl, board) {
     const parameters = `election=${hex.encode(board.election.id)}&voter=1&code=${board.getCodes(1).join("&code=")}`;
     await Promise.all([
-      page.waitForEvent("requestfinished", (request) => request.url().endsWith("status")),
+      waitForText(page, "Polls close on"),
       page.goto(`${pageUrl}/#${parameters}`),
     ]);
     await clickButton(page, "Continue");
@@ -171,10 +169,10 @@ const VOTER: Omit<Scenario, "pageHostIndex"> = {
 
 const SCENARIOS: Record<string, Scenario> = {
   "a voter whose page is on a replica": { ...VOTER, pageHostIndex: 0 },
-  "a voter whose page is on a static host, and whose first cast is refused": {
+  "a voter whose page is on a static host, and whose first status and cast are refused": {
     ...VOTER,
     pageHostIndex: 7,
-    refusesCast: true,
+    isOverloaded: true,
   },
   "a receipt check": {
     pageHostIndex: 0,
@@ -187,7 +185,7 @@ const SCENARIOS: Record<string, Scenario> = {
       await page.getByLabel("Voter number").fill("1");
       await page.getByLabel("Tracking code").fill(code);
       await clickButton(page, "Check");
-      await waitForText(page, SAVED);
+      await waitForText(page, "It is your current ballot");
     },
   },
   "a watcher with a mirror": {

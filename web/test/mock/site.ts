@@ -7,8 +7,8 @@ import { MockBoard } from "./board";
 
 export const BUNDLE_FILE = "dist/index.html";
 export const COMPRESSED_CORE_PAGE = readFileSync(`${BUNDLE_FILE}.br`);
-const CORE_PAGE = brotliDecompressSync(COMPRESSED_CORE_PAGE);
-const PARTS = new Map(
+export const CORE_PAGE = brotliDecompressSync(COMPRESSED_CORE_PAGE);
+export const PARTS = new Map(
   [
     ...readFileSync(BUNDLE_FILE, "utf8").matchAll(/<script data-part="(.+?)">(.*?)<\/script>/gs),
   ].map(([, name, code]) => [name, code]),
