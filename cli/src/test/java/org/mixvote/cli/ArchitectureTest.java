@@ -52,6 +52,7 @@ class ArchitectureTest {
           "CastingWarmUp",
           "DemoCommand",
           "DurableFiles",
+          "LinkClassifier",
           "ReplicaPool",
           "ReplicaQuery",
           "ServerPool",
