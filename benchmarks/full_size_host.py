@@ -26,6 +26,7 @@ import time
 from dataclasses import dataclass
 from pathlib import Path
 
+from full_size_faults import FAULT_ROLES, Fault
 from full_size_plan import Plan, read_plan, write_json, write_workload
 from machine_sampler import DIRECT_OPENER, SAMPLE_FIELDS, fetch_progress, find_interface, read_counters
 
@@ -128,35 +129,60 @@ def download_file(host: Host, path: str) -> None:
 
 
 def start_node(host: Host) -> subprocess.Popen:
-    role = host.get_role()
-    options = "--manifest manifest.json --key key.json --addresses addresses.json --data-directory data"
     download_file(host, "manifest.json")
     download_file(host, f"{host.get_name()}/key.json")
-    if role == "replica":
+    if host.get_role() == "replica":
         download_file(host, "roll.bin")
+    return initialize_and_run(host)
+
+
+def initialize_and_run(host: Host) -> subprocess.Popen:
+    role = host.get_role()
+    options = "--manifest manifest.json --key key.json --addresses addresses.json --data-directory data"
+    if role == "replica":
         options += " --roll roll.bin --certificate chain.pem --certificate-key key.pem"
     with (host.directory / "node.log").open("a") as log:
         host.run_command(f"{role} init {options} --election-id {host.compute_election_id()}", stdout=log, stderr=log)
         return host.start_command(f"{role} run --data-directory data", stdout=log, stderr=log)
 
 
-def sample_until_exit(host: Host, process: subprocess.Popen) -> None:
+def inject_fault(host: Host, process: subprocess.Popen, fault: Fault) -> subprocess.Popen:
+    """Kills process, and returns the node's current process."""
+    process.kill()
+    process.wait()
+    with (host.directory / "node.log").open("a") as log:
+        log.write(f"\nfault {fault.name} injected at {time.time():.1f}\n")
+    if fault.name != "restart-empty":
+        return process
+    shutil.rmtree(host.directory / "data")
+    return initialize_and_run(host)
+
+
+def sample_process(host: Host, process: subprocess.Popen, fault: Fault | None) -> None:
+    """Samples until process exits, or fault is due."""
     interface = find_interface(host.plan.hosts[1 if host.index == 0 else 0])
     cpu_lines = Path("/proc/cpuinfo").read_text().splitlines()
     processor = next((line.partition(": ")[2] for line in cpu_lines if line.startswith("model name")), "unknown")
     write_json(
         host.directory / "host.json", {"interface": interface, "processor": processor, "core_count": os.cpu_count()}
     )
-    with (host.directory / "samples.csv").open("w", buffering=1) as samples:
+    with (host.directory / "samples.csv").open("a", buffering=1) as samples:
         writer = csv.DictWriter(samples, SAMPLE_FIELDS)
-        writer.writeheader()
+        if samples.tell() == 0:
+            writer.writeheader()
         while process.poll() is None:
             progress = fetch_progress(host.plan.get_port(host.index)) if host.index else {}
             writer.writerow(read_counters(interface, host.directory, process.pid) | progress)
+            if fault and fault.poll_due(progress.get("phase")):
+                return
             time.sleep(SAMPLE_INTERVAL_SECONDS - time.time() % SAMPLE_INTERVAL_SECONDS)
 
 
-def run_host(host: Host) -> int:
+def run_host(host: Host, fault_name: str | None, fault_delay_seconds: float) -> int:
+    role, node_index = host.plan.get_node(host.index)
+    if fault_name and role not in FAULT_ROLES[fault_name]:
+        raise ValueError(f"the fault {fault_name} needs a {' or '.join(FAULT_ROLES[fault_name])}, not a {role}")
+    fault = Fault(fault_name, fault_delay_seconds, node_index, host.plan.get_port(host.index)) if fault_name else None
     os.umask(0o077)
     host.directory.mkdir(parents=True)
     for name in ("addresses.json", "chain.pem", "key.pem"):
@@ -168,7 +194,10 @@ def run_host(host: Host) -> int:
     try:
         process, follower = start_driver(host) if host.index == 0 else (start_node(host), None)
         try:
-            sample_until_exit(host, process)
+            sample_process(host, process, fault)
+            if fault and process.poll() is None:
+                process = inject_fault(host, process, fault)
+                sample_process(host, process, None)
         finally:
             process.terminate()
             process.wait()
@@ -260,6 +289,8 @@ def main() -> int:
     parser.add_argument("work_directory", type=Path, help="receives a subdirectory for this host")
     parser.add_argument("--launcher", type=Path, default=Path("mixvote"), help="the mixvote command")
     parser.add_argument("--output-directory", type=Path, default=Path("results"), help="for collect")
+    parser.add_argument("--fault", choices=FAULT_ROLES, help="for run; give kill-leader to every replica")
+    parser.add_argument("--fault-delay", type=float, default=12, help="for run, in seconds from the close")
     parser.add_argument("--text", help="for wait, such as 'outcome reached' on the driver")
     parser.add_argument("--timeout", type=float, default=float("inf"), help="for wait, in seconds")
     arguments = parser.parse_args()
@@ -268,7 +299,7 @@ def main() -> int:
         directory = arguments.work_directory.resolve() / ("%s-%d" % plan.get_node(arguments.host_index))
         host = Host(plan, arguments.plan_directory, arguments.host_index, directory, arguments.launcher.resolve())
         actions = {
-            "run": lambda: run_host(host),
+            "run": lambda: run_host(host, arguments.fault, arguments.fault_delay),
             "wait": lambda: wait_for_text(host, arguments.text, arguments.timeout),
             "stop": lambda: stop_host(host),
             "audit": lambda: audit_board(host),
