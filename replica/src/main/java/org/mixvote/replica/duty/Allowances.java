@@ -35,7 +35,7 @@ final class Allowances {
 
   /** Charges the time since the previous view to what both views wait for. */
   void recordView(Cascade cascade, boolean isAwaitingAbsentMixers, long timeMs) {
-    long gapMs = Math.min(timeMs - viewTimeMs, maximumGapMs);
+    long gapMs = computeGapMs(timeMs);
     if (cascade.getLease().isPresent() && cascade.getLease().equals(viewLease)) {
       Lease lease = viewLease.orElseThrow();
       chargesByLeaseNumber.merge(
@@ -54,9 +54,10 @@ final class Allowances {
   /**
    * Returns how much longer the holder of the live {@code lease} may keep it. Voided leases are
    * refunded. With {@code hasShuffle}, so is the longest time for which leaders can censor its
-   * entry.
+   * entry. The gap since the last view counts as the next view would charge it, so that leaders
+   * gain nothing by withholding that view.
    */
-  long computeRemainingMs(Cascade cascade, Lease lease, boolean hasShuffle) {
+  long computeRemainingMs(Cascade cascade, Lease lease, boolean hasShuffle, long timeMs) {
     int turnGroup = getTurnGroup(cascade, lease);
     long usedMs =
         chargesByLeaseNumber.entrySet().stream()
@@ -66,14 +67,24 @@ final class Allowances {
                 charge -> charge.holder().equals(lease.holder()) && charge.turnGroup() == turnGroup)
             .mapToLong(Charge::durationMs)
             .sum();
+    long openGapMs = viewLease.equals(Optional.of(lease)) ? computeGapMs(timeMs) : 0;
     // Below a floor turns double, so that a mixer of any speed eventually finishes.
     long turnMs = turnGroup > CascadeRules.LAST_REGULAR_TURN ? lease.durationMs() : 0;
-    return allowanceMs + turnMs + (hasShuffle ? maximumGapMs : 0) - usedMs;
+    return allowanceMs + turnMs + (hasShuffle ? maximumGapMs : 0) - usedMs - openGapMs;
   }
 
   /** Returns what remains of the one allowance that all absent mixers share. */
   long computeRemainingAbsenceMs() {
     return allowanceMs - absenceWaitMs;
+  }
+
+  /** Returns how much more time can be charged without a new view. */
+  long computeChargeableMs(long timeMs) {
+    return maximumGapMs - computeGapMs(timeMs);
+  }
+
+  private long computeGapMs(long timeMs) {
+    return Math.min(timeMs - viewTimeMs, maximumGapMs);
   }
 
   /** {@code cascade} may be older than the newest view. */

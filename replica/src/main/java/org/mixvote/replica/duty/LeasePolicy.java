@@ -3,6 +3,7 @@ package org.mixvote.replica.duty;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.function.LongSupplier;
+import java.util.stream.LongStream;
 import org.mixvote.election.manifest.CascadeRules;
 import org.mixvote.election.manifest.Manifest;
 import org.mixvote.election.participant.TrusteeId;
@@ -35,7 +36,10 @@ public final class LeasePolicy {
     this.rules = manifest.getRules().cascade();
     this.heartbeats = heartbeats;
     this.clockMs = clockMs;
-    this.timer = new TurnTimer(manifest.getTimeouts(), faultCount);
+    // No heartbeat extends a replica's turn, and one that is too short is lost by every replica.
+    long minimumReplicaTurnMs =
+        rules.allowanceMs().isPresent() ? rules.firstTurnMs() + rules.secondTurnMs() : 0;
+    this.timer = new TurnTimer(manifest.getTimeouts(), faultCount, minimumReplicaTurnMs);
     this.allowances =
         rules.allowanceMs().stream()
             .mapToObj(allowanceMs -> new Allowances(allowanceMs, maximumGapMs))
@@ -65,35 +69,41 @@ public final class LeasePolicy {
   }
 
   /**
-   * Returns the time until the live lease can first be overdue, or nothing if it cannot in this
-   * view. {@code hasShuffle} tells whether this replica has received an admissible shuffle for it.
+   * Tells whether this replica posts {@code Overdue} for the live lease of the newest view. {@code
+   * hasShuffle} tells whether it has received an admissible shuffle for that lease.
    */
-  public synchronized OptionalLong findRemainingTurnMs(
-      ElectionSnapshot snapshot, boolean hasShuffle) {
-    Optional<Lease> lease = snapshot.cascade().flatMap(Cascade::getLease);
-    // The holder of an invalid input cannot answer, and keeps its turn when that is rejected.
-    if (lease.isEmpty()
-        || rules.expiresByTick()
-        || snapshot.cascade().flatMap(Cascade::getPendingShuffle).isPresent()
-        || isLeaseSuspended(snapshot)) {
-      return OptionalLong.empty();
-    }
-    long turnMs = timer.getOverdueTimeMs(lease.get(), hasShuffle) - clockMs.getAsLong();
-    return OptionalLong.of(
-        isAllowanceSpent(snapshot.cascade().orElseThrow(), lease.get(), hasShuffle) ? 0 : turnMs);
-  }
-
-  /** Tells whether this replica posts {@code Overdue} for the live lease of the newest view. */
   public synchronized boolean isOverdue(ElectionSnapshot snapshot, boolean hasShuffle) {
-    if (findRemainingTurnMs(snapshot, hasShuffle).orElse(1) > 0) {
+    Optional<Lease> lease = findExpirableLease(snapshot);
+    if (lease.isEmpty()) {
       return false;
     }
     Cascade cascade = snapshot.cascade().orElseThrow();
-    Lease lease = cascade.getLease().orElseThrow();
-    return allowances.isEmpty()
-        ? !heartbeats.tryExtendLease(cascade, lease)
-        : isAllowanceSpent(cascade, lease, hasShuffle)
-            || !heartbeats.isHolderRunning(cascade, lease);
+    if (findRemainingAllowanceMs(cascade, lease.get(), hasShuffle).orElse(1) <= 0) {
+      return true;
+    }
+    return timer.getOverdueTimeMs(lease.get(), hasShuffle) <= clockMs.getAsLong()
+        && !(allowances.isEmpty()
+            ? heartbeats.tryExtendLease(cascade, lease.get())
+            : heartbeats.isHolderRunning(cascade, lease.get()));
+  }
+
+  /** Returns after how long {@link #isOverdue} can become true without a new view, if it can. */
+  public synchronized OptionalLong findRecheckDelayMs(
+      ElectionSnapshot snapshot, boolean hasShuffle) {
+    Optional<Lease> lease = findExpirableLease(snapshot);
+    if (lease.isEmpty()) {
+      return OptionalLong.empty();
+    }
+    long timeMs = clockMs.getAsLong();
+    long chargeableMs = allowances.map(present -> present.computeChargeableMs(timeMs)).orElse(0L);
+    return LongStream.concat(
+            timer.findImminentOverdueTimeMs(lease.get(), hasShuffle).stream()
+                .map(overdueTimeMs -> overdueTimeMs - timeMs),
+            findRemainingAllowanceMs(snapshot.cascade().orElseThrow(), lease.get(), hasShuffle)
+                .stream()
+                .filter(remainingMs -> remainingMs <= chargeableMs))
+        .filter(delayMs -> delayMs > 0)
+        .min();
   }
 
   /** Tells whether this replica may post {@code Ready}, which cannot be withdrawn. */
@@ -145,7 +155,8 @@ public final class LeasePolicy {
   }
 
   private long computeRemainingLeaseMs(ElectionSnapshot snapshot, Cascade cascade, Lease lease) {
-    long turnMs = lease.expiryUptimeMs() - snapshot.clock().uptimeMs();
+    long grantUptimeMs = lease.expiryUptimeMs() - lease.durationMs();
+    long turnMs = grantUptimeMs + timer.getTurnMs(lease) - snapshot.clock().uptimeMs();
     if (rules.expiresByTick() || !lease.holder().isMixer()) {
       return turnMs;
     }
@@ -154,15 +165,25 @@ public final class LeasePolicy {
       return Math.max(0, turnMs)
           + (isRunning ? heartbeats.computeRemainingBudgetMs(lease.holder()) : 0);
     }
-    long allowanceMs = allowances.get().computeRemainingMs(cascade, lease, /* hasShuffle= */ false);
+    long allowanceMs =
+        findRemainingAllowanceMs(cascade, lease, /* hasShuffle= */ false).orElseThrow();
     return isRunning ? allowanceMs : Math.min(turnMs, allowanceMs);
   }
 
-  private boolean isAllowanceSpent(Cascade cascade, Lease lease, boolean hasShuffle) {
-    return lease.holder().isMixer()
-        && allowances
-            .filter(present -> present.computeRemainingMs(cascade, lease, hasShuffle) <= 0)
-            .isPresent();
+  /** The holder of an invalid input cannot answer, and keeps its turn when that is rejected. */
+  private Optional<Lease> findExpirableLease(ElectionSnapshot snapshot) {
+    return snapshot
+        .cascade()
+        .filter(cascade -> !rules.expiresByTick() && cascade.getPendingShuffle().isEmpty())
+        .flatMap(Cascade::getLease)
+        .filter(_ -> !isLeaseSuspended(snapshot));
+  }
+
+  private OptionalLong findRemainingAllowanceMs(Cascade cascade, Lease lease, boolean hasShuffle) {
+    return allowances.isPresent() && lease.holder().isMixer()
+        ? OptionalLong.of(
+            allowances.get().computeRemainingMs(cascade, lease, hasShuffle, clockMs.getAsLong()))
+        : OptionalLong.empty();
   }
 
   private boolean hasAbsenceTime() {

@@ -2,6 +2,7 @@ package org.mixvote.replica.duty;
 
 import java.time.Duration;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.concurrent.TimeUnit;
 import org.mixvote.election.entry.OverdueMessage;
 import org.mixvote.election.state.ElectionSnapshot;
@@ -29,19 +30,18 @@ final class OverdueDuty implements Duty {
     if (lease.isEmpty()) {
       return;
     }
-    // The turn can end between two ticks, but only a recent view shows that the quorum is intact.
-    long remainingMs =
-        policy.findRemainingTurnMs(snapshot, board.hasShuffle(lease.get())).orElse(Long.MAX_VALUE);
-    if (remainingMs > 2 * snapshot.manifest().getTimeouts().tickIntervalMs()
-        || (remainingMs > 0
-            && context
-                .views()
-                .awaitNewerView(snapshot.logSize(), Duration.ofMillis(remainingMs)))) {
-      return;
+    // The delay is read first, so that a timeout cannot elapse unnoticed between the two calls.
+    OptionalLong delayMs = policy.findRecheckDelayMs(snapshot, board.hasShuffle(lease.get()));
+    while (!policy.isOverdue(snapshot, board.hasShuffle(lease.get()))) {
+      if (delayMs.isEmpty()
+          || context
+              .views()
+              .awaitNewerView(snapshot.logSize(), Duration.ofMillis(delayMs.getAsLong()))) {
+        return;
+      }
+      delayMs = policy.findRecheckDelayMs(snapshot, board.hasShuffle(lease.get()));
     }
-    if (policy.isOverdue(snapshot, board.hasShuffle(lease.get()))) {
-      context.publisher().publishMessage(new OverdueMessage(lease.get().number()));
-    }
+    context.publisher().publishMessage(new OverdueMessage(lease.get().number()));
   }
 
   static long readClockMs() {

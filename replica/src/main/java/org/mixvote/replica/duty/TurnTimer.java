@@ -1,5 +1,6 @@
 package org.mixvote.replica.duty;
 
+import java.util.OptionalLong;
 import org.mixvote.election.manifest.Timeouts;
 import org.mixvote.election.state.cascade.Lease;
 
@@ -9,13 +10,17 @@ import org.mixvote.election.state.cascade.Lease;
 final class TurnTimer {
   private final long singleLeaderGapMs;
   private final long coalitionGapMs;
+  private final long recentViewAgeMs;
+  private final long minimumReplicaTurnMs;
   private int leaseNumber = -1;
   private long startTimeMs;
   private long viewTimeMs;
   private boolean hasRestarted;
 
-  TurnTimer(Timeouts timeouts, int faultCount) {
+  TurnTimer(Timeouts timeouts, int faultCount, long minimumReplicaTurnMs) {
+    this.minimumReplicaTurnMs = minimumReplicaTurnMs;
     singleLeaderGapMs = timeouts.computeBlockGapMs(0);
+    recentViewAgeMs = 2 * timeouts.tickIntervalMs();
     coalitionGapMs = timeouts.computeBlockGapMs(faultCount);
   }
 
@@ -35,6 +40,10 @@ final class TurnTimer {
     viewTimeMs = timeMs;
   }
 
+  long getTurnMs(Lease lease) {
+    return Math.max(lease.durationMs(), lease.holder().isMixer() ? 0 : minimumReplicaTurnMs);
+  }
+
   /** Starts the live lease's turn again at the last view. */
   void restartTurn() {
     startTimeMs = viewTimeMs;
@@ -45,6 +54,15 @@ final class TurnTimer {
    * for which leaders can censor the shuffle.
    */
   long getOverdueTimeMs(Lease lease, boolean hasShuffle) {
-    return startTimeMs + lease.durationMs() + (hasShuffle ? coalitionGapMs : 0);
+    return startTimeMs + getTurnMs(lease) + (hasShuffle ? coalitionGapMs : 0);
+  }
+
+  /**
+   * Returns that time if the last view is recent then. A turn can end between two ticks, but only a
+   * recent view shows that the quorum is intact.
+   */
+  OptionalLong findImminentOverdueTimeMs(Lease lease, boolean hasShuffle) {
+    long timeMs = getOverdueTimeMs(lease, hasShuffle);
+    return timeMs - viewTimeMs <= recentViewAgeMs ? OptionalLong.of(timeMs) : OptionalLong.empty();
   }
 }

@@ -126,6 +126,23 @@ class LeasePolicyTest {
   }
 
   @Test
+  void allowanceEndsBetweenViewsOnlyWithinOneBlockGap() {
+    driver.postReady(SLOW_MIXER);
+    measureMs(() -> timeMs >= ALLOWANCE_MS - MAXIMUM_GAP_MS - TICK_MS);
+    assertThat(policy.findRecheckDelayMs(driver.getSnapshot(), false)).isEmpty();
+    timeMs += TICK_MS;
+    recordView();
+    assertThat(policy.findRecheckDelayMs(driver.getSnapshot(), false)).hasValue(MAXIMUM_GAP_MS);
+
+    timeMs += MAXIMUM_GAP_MS - 1;
+    assertThat(isOverdue()).isFalse();
+    timeMs += 1;
+    assertThat(isOverdue()).isTrue();
+    timeMs += 10 * ALLOWANCE_MS;
+    assertThat(policy.isOverdue(driver.getSnapshot(), /* hasShuffle= */ true)).isFalse();
+  }
+
+  @Test
   void censoredShuffleAddsOneBlockGap() {
     driver.postReady(SLOW_MIXER);
 
@@ -175,7 +192,9 @@ class LeasePolicyTest {
     long suspensionMs = measureMs(() -> !policy.isLeaseSuspended(driver.getSnapshot()));
 
     assertThat(suspensionMs).isBetween(ALLOWANCE_MS - GRACE_MS, ALLOWANCE_MS - GRACE_MS + TICK_MS);
-    assertThat(measureMs(this::isOverdue)).isEqualTo(CascadeSettings.BASE.firstTurnMs());
+    assertThat(measureMs(this::isOverdue))
+        .as("a replica's turn")
+        .isEqualTo(CascadeSettings.BASE.firstTurnMs() + CascadeSettings.BASE.secondTurnMs());
   }
 
   /** Otherwise heartbeats to one lease holder at a time would use each replica's allowance. */

@@ -10,7 +10,7 @@ import org.mixvote.election.participant.TrusteeId;
 import org.mixvote.election.state.cascade.Lease;
 
 class TurnTimerTest {
-  private final TurnTimer timer = new TurnTimer(Timeouts.DEFAULT, 2);
+  private final TurnTimer timer = new TurnTimer(Timeouts.DEFAULT, 2, 0);
 
   @Test
   void turnStartsWithTheFirstViewOfEachLease() {

@@ -39,6 +39,22 @@ public record RunPolicy(TrusteeId self) {
     }
     long timeoutMs = cascade.getInput().getBallotCount() / BALLOTS_PER_TIMEOUT_SECOND * 1000L;
     return (index + self.index()) % VERDICT_RUN_LENGTH == 0
+        || hasStalled(cascade, last)
         || (!hasSuccessor && snapshot.clock().timeMs() - last.entry().timeMs() >= timeoutMs);
+  }
+
+  /**
+   * A holder that took longer than its turn has left the cores idle. If it also cheats, waiting for
+   * later proofs would add to the delay that its allowance bounds.
+   */
+  private static boolean hasStalled(Cascade cascade, Review<ShuffleMessage> shuffle) {
+    return cascade.getLeaseHistory().stream()
+        .filter(granted -> granted.lease().holder().equals(shuffle.getAuthor()))
+        .anyMatch(
+            granted ->
+                granted.hasExpired()
+                    || (granted.lease().isCompletedBy(shuffle.entry())
+                        && shuffle.entry().timeMs() - granted.lease().startTimeMs()
+                            > granted.lease().durationMs()));
   }
 }

@@ -18,9 +18,11 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.mixvote.common.VerificationException;
 import org.mixvote.election.entry.ShuffleMessage;
+import org.mixvote.election.participant.TrusteeId;
 import org.mixvote.election.state.cascade.Review;
 import org.mixvote.election.verification.ProvingTrustees;
 import org.mixvote.tlog.blob.BlobReference;
@@ -45,6 +47,18 @@ class MergedRunTest extends RunFixture {
                 .filter(index -> statuses.get(index) == StepStatus.CHECKED))
         .containsExactly(RunPolicy.MAXIMUM_RUN_LENGTH - 1, MIXER_COUNT - 1);
     assertThat(openedBlobs).hasSize(2 * MIXER_COUNT).doesNotHaveDuplicates();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"0, false", "1, true"})
+  void replicaClosesItsRunAtOnceAfterALeaseThatOutlastedItsTurn(long excessMs, boolean isDue) {
+    driver.advanceUptime(driver.getLease().durationMs() + excessMs);
+    Review<ShuffleMessage> review = postValidShuffle();
+    postValidShuffle();
+
+    assertThat(new RunPolicy(TrusteeId.ofReplica(1)).isRunDue(driver.getSnapshot(), review, 1))
+        .isEqualTo(isDue);
+    assertThat(new RunPolicy(ofMixer(1)).isRunDue(driver.getSnapshot(), review, 1)).isFalse();
   }
 
   @Test
