@@ -3,16 +3,20 @@ package org.mixvote.administration.draft;
 import java.time.Duration;
 import java.time.OffsetDateTime;
 import java.time.ZonedDateTime;
+import java.time.temporal.ChronoUnit;
 import java.util.List;
 import java.util.Locale;
+import java.util.Optional;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.mixvote.administration.output.Language;
+import org.mixvote.election.manifest.Committee;
 import org.mixvote.election.manifest.LocalizedText;
 import org.mixvote.election.manifest.Manifest;
 import org.mixvote.election.manifest.Presentation;
 import org.mixvote.election.manifest.Question;
 import org.mixvote.election.manifest.RuleSettings;
+import org.mixvote.election.manifest.StallBound;
 import org.mixvote.election.participant.Identity;
 
 /** States in words what officials, registrars and operators should check before they commit. */
@@ -33,7 +37,10 @@ public final class ElectionPreview {
             draft.rules().rehearsal()
                 ? "REHEARSAL: the replicas can open and close polls early.\n"
                 : "",
-            formatSchedule(file) + formatDeadlines(file) + formatRules(draft),
+            formatSchedule(file)
+                + formatDeadlines(file)
+                + formatStalling(draft)
+                + formatRules(draft),
             draft.questions().stream()
                 .map(ElectionPreview::formatQuestion)
                 .collect(Collectors.joining()),
@@ -90,6 +97,41 @@ public final class ElectionPreview {
                 ? "none"
                 : "nothing is decrypted before "
                     + Language.EN.formatTime(embargoTime.atZoneSameInstant(file.closingZone())));
+  }
+
+  private static String formatStalling(ElectionDraft draft) {
+    return Optional.ofNullable(draft.rules().settings())
+        .flatMap(
+            settings ->
+                StallBound.find(
+                    settings,
+                    draft.rules().timeouts(),
+                    Committee.ofMixers(draft.participants().mixers().size()),
+                    Committee.ofReplicas(draft.participants().replicas().size())))
+        .map(ElectionPreview::formatStallBound)
+        .orElse("");
+  }
+
+  private static String formatStallBound(StallBound bound) {
+    String allowance =
+        "Allowance:   a running mixer may take %s to shuffle\n"
+            .formatted(formatDuration(bound.allowance()));
+    if (bound.mixerCount() == 0) {
+      return allowance + "Stalling:    one mixer can delay the count without limit\n";
+    }
+    return allowance
+        + "Stalling:   %s can delay the count by %s, or by %s if every block is late too\n"
+            .formatted(
+                formatQuantity(bound.mixerCount(), "mixer")
+                    + (bound.replicaCount() == 0
+                        ? ""
+                        : " and" + formatQuantity(bound.replicaCount(), "replica")),
+                formatWholeMinutes(bound.delay()),
+                formatWholeMinutes(bound.delayWithFaultyLeaders()));
+  }
+
+  private static String formatWholeMinutes(Duration duration) {
+    return formatDuration(duration.plusMinutes(1).minusMillis(1).truncatedTo(ChronoUnit.MINUTES));
   }
 
   private static String formatRules(ElectionDraft draft) {

@@ -2,7 +2,6 @@ package org.mixvote.election.manifest;
 
 import java.time.OffsetDateTime;
 import java.util.Objects;
-import java.util.OptionalLong;
 import org.jspecify.annotations.Nullable;
 import org.mixvote.common.MalformedDataException;
 import org.mixvote.election.json.Constraints;
@@ -104,11 +103,7 @@ public record ElectionRules(
         Math.max(MINIMUM_OUTAGE_THRESHOLD_MS, timeouts.computeCoalitionTickGapMs(faultCount)),
         settings.suspensionWindowMs(),
         CascadeRules.of(
-            settings.cascade(),
-            timeouts,
-            version >= CURRENT_VERSION
-                ? OptionalLong.of(computeAllowanceMs(settings, document.mixerCommittee()))
-                : OptionalLong.empty()),
+            settings.cascade(), timeouts, settings.findAllowanceMs(document.mixerCommittee())),
         version >= CURRENT_VERSION
             ? Objects.requireNonNull(settings.shuffle()).toScheme()
             : ShuffleScheme.TERELIUS_WIKSTROM,
@@ -117,10 +112,5 @@ public record ElectionRules(
         /* allowsRevocations= */ settings.shuffle() != null,
         /* allowsCourtOrders= */ settings.shuffle() != null,
         /* requiresLoggedShares= */ version < CURRENT_VERSION);
-  }
-
-  private static long computeAllowanceMs(RuleSettings settings, Committee mixers) {
-    return Objects.requireNonNullElseGet(
-        settings.allowanceMs(), () -> settings.cascade().computeDefaultAllowanceMs(mixers));
   }
 }

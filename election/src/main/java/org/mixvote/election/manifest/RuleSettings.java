@@ -5,6 +5,8 @@ import static org.mixvote.election.json.Constraints.requireRange;
 import java.time.Duration;
 import java.time.OffsetDateTime;
 import java.time.temporal.ChronoUnit;
+import java.util.Objects;
+import java.util.OptionalLong;
 import org.jspecify.annotations.Nullable;
 import org.mixvote.common.MalformedDataException;
 
@@ -77,6 +79,15 @@ public record RuleSettings(
         OffsetDateTime.now(openingTime.getOffset()).truncatedTo(ChronoUnit.SECONDS);
     return createDefault(openingTime)
         .withKeyDeadline(now.isBefore(openingTime) ? now : openingTime);
+  }
+
+  /** Returns the allowance of each of {@code mixers}, which versions before 4 lack. */
+  OptionalLong findAllowanceMs(Committee mixers) {
+    return shuffle == null
+        ? OptionalLong.empty()
+        : OptionalLong.of(
+            Objects.requireNonNullElseGet(
+                allowanceMs, () -> cascade.computeDefaultAllowanceMs(mixers)));
   }
 
   public RuleSettings withKeyDeadline(OffsetDateTime value) {

@@ -1,5 +1,6 @@
 package org.mixvote.node.preflight;
 
+import io.vertx.core.Vertx;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.security.cert.X509Certificate;
@@ -23,7 +24,9 @@ import org.mixvote.node.directory.NodeSettings;
 import org.mixvote.node.preflight.Finding.Verdict;
 import org.mixvote.replica.CertificateValidator;
 import org.mixvote.replica.PublicCertificate;
+import org.mixvote.transport.VertxFactory;
 import org.mixvote.transport.http.CertificateAuthorities;
+import org.mixvote.trustee.mixer.LinkProbe;
 
 /** The findings of all checks of one node. It has passed if none is a failure. */
 public record Preflight(boolean passed, List<Finding> findings) {
@@ -68,7 +71,14 @@ public record Preflight(boolean passed, List<Finding> findings) {
     }
 
     progress.accept("Measuring this machine");
-    findings.addAll(checkResources(manifest, role, settings.dataDirectory()));
+    ResourceChecks resources =
+        new ResourceChecks(
+            role,
+            manifest.getRollSize(),
+            manifest.getTrustees().size(),
+            manifest.getShuffleScheme());
+    findings.addAll(checkResources(resources, settings.dataDirectory()));
+    findings.addAll(checkSpeed(resources, manifest, addresses, key));
 
     progress.accept("Contacting the other nodes");
     PeerProbes.Result peers = PeerProbes.probePeers(manifest, addresses, key, clock);
@@ -100,30 +110,45 @@ public record Preflight(boolean passed, List<Finding> findings) {
         : "This node can start, but read each WARN. 'mixvote status --require-ready' tells whether enough nodes run.";
   }
 
-  private static List<Finding> checkResources(Manifest manifest, Role role, Path dataDirectory)
-      throws IOException {
-    int rollSize = manifest.getRollSize();
-    ResourceChecks checks =
-        new ResourceChecks(
-            role, rollSize, manifest.getTrustees().size(), manifest.getShuffleScheme());
-    List<Finding> findings = new ArrayList<>();
+  private static List<Finding> checkResources(ResourceChecks checks, Path dataDirectory) {
     try {
-      findings.addAll(checks.checkMachine(Machine.measureResources(dataDirectory)));
+      return checks.checkMachine(Machine.measureResources(dataDirectory));
     } catch (IOException failure) {
-      findings.add(
+      return List.of(
           new Finding(
               "disk",
               Verdict.FAIL,
               "cannot measure %s: %s".formatted(dataDirectory, Finding.describeFailure(failure)),
               "make the data directory readable and writable, with free space"));
     }
+  }
+
+  /** A mixer's step must fit its allowance, if it has one, and any other step the first lease. */
+  private static List<Finding> checkSpeed(
+      ResourceChecks resources, Manifest manifest, AddressBook addresses, KeyFile key) {
+    int rollSize = manifest.getRollSize();
     int sampleSize = Math.min(rollSize, MAXIMUM_SAMPLE_SIZE);
-    long leaseMs = manifest.computeLeaseDurationMs(rollSize);
-    findings.add(
-        checks.checkSpeed(
-            SpeedSample.measureCascadeStep(manifest.getShuffleScheme(), sampleSize),
-            sampleSize,
-            Duration.ofMillis(leaseMs)));
-    return findings;
+    Duration sampleTime = SpeedSample.measureCascadeStep(manifest.getShuffleScheme(), sampleSize);
+    Duration lease = Duration.ofMillis(manifest.computeLeaseDurationMs(rollSize));
+    return AllowanceChecks.find(manifest)
+        .filter(_ -> key.getRole() == Role.MIXER)
+        .map(
+            checks ->
+                checks.checkStep(
+                    sampleTime.multipliedBy(rollSize).dividedBy(sampleSize),
+                    checks.needsLinkProbe()
+                        ? probeLink(manifest, addresses, key)
+                        : Optional.empty()))
+        .orElseGet(() -> List.of(resources.checkSpeed(sampleTime, sampleSize, lease)));
+  }
+
+  private static Optional<LinkProbe.Rates> probeLink(
+      Manifest manifest, AddressBook addresses, KeyFile key) {
+    Vertx vertx = VertxFactory.createVertx(2);
+    try {
+      return LinkProbe.measureRates(vertx, manifest, addresses, key);
+    } finally {
+      vertx.close();
+    }
   }
 }
