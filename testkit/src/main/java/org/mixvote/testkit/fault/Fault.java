@@ -29,7 +29,8 @@ public record Fault(
     boolean requiresRejoin,
     boolean preferLeader,
     boolean dropUnsyncedWrites,
-    boolean sendsHeartbeats) {
+    boolean sendsHeartbeats,
+    boolean skipsLaterTurns) {
 
   /** Returns whether this fault can fire in {@code operation}. */
   public boolean matchesOperation(Operation operation) {

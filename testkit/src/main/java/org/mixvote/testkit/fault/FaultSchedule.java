@@ -142,7 +142,8 @@ public record FaultSchedule(
         fault.findField("requires_rejoin").map(Document::toBoolean).orElse(false),
         fault.findField("prefer_leader").map(Document::toBoolean).orElse(false),
         fault.findField("drop_unsynced_writes").map(Document::toBoolean).orElse(false),
-        fault.findField("sends_heartbeats").map(Document::toBoolean).orElse(false));
+        fault.findField("sends_heartbeats").map(Document::toBoolean).orElse(false),
+        fault.findField("skips_later_turns").map(Document::toBoolean).orElse(false));
   }
 
   private static FaultAction parseAction(Document fault) {

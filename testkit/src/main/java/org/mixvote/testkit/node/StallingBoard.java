@@ -29,8 +29,10 @@ final class StallingBoard extends ForwardingBoard {
 
   @Override
   public CompletableFuture<?> submitMessage(TrusteeMessage message) {
-    if (message instanceof ReadyMessage) {
-      return delegate.submitMessage(message);
+    if (message instanceof ReadyMessage ready) {
+      return sendAfterStall(
+          stall -> stall.skipsLaterTurns() && ready.attempt() > 1 ? Long.MAX_VALUE : 0,
+          () -> delegate.submitMessage(message).thenApply(_ -> true));
     }
     ElectionSnapshot snapshot = context.getSnapshot();
     return sendAfterStall(
