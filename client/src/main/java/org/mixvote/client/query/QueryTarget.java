@@ -50,6 +50,10 @@ final class QueryTarget {
     return isInFlight && !isOverdue;
   }
 
+  boolean hasFailed() {
+    return lastFailure != null;
+  }
+
   long getStartTime() {
     return startTime;
   }

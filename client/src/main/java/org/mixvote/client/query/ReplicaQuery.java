@@ -24,7 +24,7 @@ import org.mixvote.transport.http.Response;
  *
  * <p>A failed request is replaced by one to another replica. An overdue request is hedged: it stays
  * open and another is added. Repeated failures, and hedges beyond the first f, back off
- * exponentially.
+ * exponentially. Requests to replicas that have failed this query share a {@link RetryBudget}.
  */
 final class ReplicaQuery<T> {
   /** Failures after which the next request is sent without a delay. */
@@ -40,6 +40,7 @@ final class ReplicaQuery<T> {
   private final Duration timeout;
   private final Consumer<Attempt> attemptListener;
   private final long deadline;
+  private final RetryBudget retryBudget;
   private final List<QueryTarget> targets = new ArrayList<>();
   private final CompletableFuture<T> result = new CompletableFuture<>();
   private int failureCount;
@@ -63,6 +64,7 @@ final class ReplicaQuery<T> {
     this.attemptListener = attemptListener;
     this.deadline = now + timeout.toNanos();
     this.backoffEndTime = now;
+    this.retryBudget = new RetryBudget(pool.getLinks().size(), now);
     List<ReplicaLink> slowLinks = pool.listSlowestLinks();
     for (ReplicaLink link : pool.getLinks()) {
       // Each lookup steers only one submission, so a shared client still spreads its load.
@@ -114,6 +116,9 @@ final class ReplicaQuery<T> {
       if (target == null) {
         break;
       }
+      if (target.hasFailed()) {
+        retryBudget.recordRetry(now);
+      }
       target.beginAttempt(
           now, pool.getHedgeDelay(kind).getNanos(hedgeCount + 1 - pool.getFaultCount()));
       selectedTargets.add(target);
@@ -152,9 +157,15 @@ final class ReplicaQuery<T> {
 
   private @Nullable QueryTarget selectTarget(long now) {
     return targets.stream()
-        .filter(target -> !target.isInFlight() && now >= target.getRetryTime())
+        .filter(target -> !target.isInFlight() && now >= computeRetryTime(target))
         .min(QueryTarget.compareAt(now))
         .orElse(null);
+  }
+
+  private long computeRetryTime(QueryTarget target) {
+    return target.hasFailed()
+        ? Math.max(target.getRetryTime(), retryBudget.getRetryTime())
+        : target.getRetryTime();
   }
 
   private long computeWakeTime(boolean needsMoreRequests) {
@@ -163,7 +174,7 @@ final class ReplicaQuery<T> {
       if (target.isAwaited()) {
         wakeTime = Math.min(wakeTime, target.getHedgeTime());
       } else if (needsMoreRequests && !target.isInFlight()) {
-        wakeTime = Math.min(wakeTime, Math.max(backoffEndTime, target.getRetryTime()));
+        wakeTime = Math.min(wakeTime, Math.max(backoffEndTime, computeRetryTime(target)));
       }
     }
     return wakeTime;

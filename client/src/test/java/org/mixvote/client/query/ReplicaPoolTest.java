@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.vertx.core.Vertx;
 import io.vertx.core.net.NetServer;
+import java.io.IOException;
 import java.net.URI;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -111,6 +112,29 @@ class ReplicaPoolTest {
 
     assertThat(IntStream.of(requestCounts).sum()).isLessThan(latenciesMs.size() * 11 / 10);
     assertThat(IntStream.of(requestCounts).max().orElseThrow()).isLessThan(latenciesMs.size() / 4);
+  }
+
+  @Test
+  void budgetLimitsTheRateOfRetriesButNotTheirNumber() {
+    long outageEndTime = Duration.ofMinutes(2).toNanos();
+    List<Long> requestTimes = new ArrayList<>();
+    CompletableFuture<Response> result =
+        pool.runQuery(
+            _ -> {
+              requestTimes.add(clock.getNanos());
+              return clock.getNanos() < outageEndTime
+                  ? CompletableFuture.failedFuture(new IOException("connection refused"))
+                  : CompletableFuture.completedFuture(Response.ofJson(new byte[0]));
+            },
+            Optional::of,
+            Duration.ofMinutes(3),
+            _ -> {});
+    clock.runAllTasks();
+
+    long intervalNanos = RetryBudget.REFILL_INTERVAL.toNanos();
+    assertThat(result).isCompleted();
+    assertThat(requestTimes).hasSizeLessThanOrEqualTo(2 * URLS.size() + 60);
+    assertThat(requestTimes.getLast()).isBetween(outageEndTime, outageEndTime + intervalNanos);
   }
 
   @Test
