@@ -6,6 +6,9 @@
 Its election had one replica, so the peers' work and the collected statements are missing. Each figure is one run on a shared machine whose speed varied by up to a half.
 All acknowledged ballots were at their receipts' indexes. No goal has been measured on separate machines.
 
+**The question for separate machines.** Do seven replicas of 8 cores carry 10,000 voters a second across real links, and do 2-core replicas keep their throughput at twice their capacity?
+One machine cannot say: the replicas alone have 56 cores, the generators and page hosts need 50 more, and 100,000 open connections need several hosts' descriptors.
+
 ## Where a voter's CPU goes
 
 Milliseconds, from async-profiler over 15 to 20 s. Each column adds one change, and has another load.

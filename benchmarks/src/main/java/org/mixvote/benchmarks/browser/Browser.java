@@ -7,6 +7,7 @@ import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -62,17 +63,22 @@ final class Browser {
     return origins;
   }
 
-  /** Returns a random host of the page: one of {@code replicaOrigins}, or a new origin. */
-  Optional<Origin> choosePageHost(List<Origin> replicaOrigins) {
+  /**
+   * Returns the addresses of the page's host name, in random order. Each replica has its own name,
+   * and other hosts share one.
+   */
+  List<Origin> choosePageHosts(List<Origin> replicaOrigins) {
     List<InetSocketAddress> hosts = servers.pageHosts();
-    if (hosts.isEmpty()) {
-      return Optional.empty();
+    if (!hosts.isEmpty() && servers.replicas().containsAll(hosts)) {
+      int index = ThreadLocalRandom.current().nextInt(hosts.size());
+      boolean isEveryReplica = hosts.equals(servers.replicas());
+      return List.of(
+          replicaOrigins.get(
+              isEveryReplica ? index : servers.replicas().indexOf(hosts.get(index))));
     }
-    int index = ThreadLocalRandom.current().nextInt(hosts.size());
-    int replicaIndex =
-        hosts.equals(servers.replicas()) ? index : servers.replicas().indexOf(hosts.get(index));
-    return Optional.of(
-        replicaIndex < 0 ? createOrigin(hosts, index) : replicaOrigins.get(replicaIndex));
+    List<Origin> origins = createOrigins(hosts);
+    Collections.shuffle(origins, ThreadLocalRandom.current());
+    return origins;
   }
 
   private Origin createOrigin(List<InetSocketAddress> addresses, int index) {

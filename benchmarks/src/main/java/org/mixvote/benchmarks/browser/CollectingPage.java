@@ -20,30 +20,33 @@ final class CollectingPage extends Page {
   private static final int STATUS_SAMPLING_INTERVAL = 16;
 
   private final BudgetedPool replicas;
+  private final List<Origin> mirrorOrigins;
   private final Optional<BudgetedPool> mirrors;
-  private final Optional<Origin> pageHost;
+  private final List<Origin> pageHosts;
 
   CollectingPage(Browser browser) {
     super(browser);
     Browser.Servers servers = browser.servers;
     List<Origin> origins = browser.createOrigins(servers.replicas());
     replicas = new BudgetedPool(browser, origins);
+    mirrorOrigins = browser.createOrigins(servers.statusHosts());
     mirrors =
-        Optional.of(servers.statusHosts())
+        Optional.of(mirrorOrigins)
             .filter(hosts -> !hosts.isEmpty())
-            .map(hosts -> new BudgetedPool(browser, browser.createOrigins(hosts)));
-    pageHost = browser.choosePageHost(origins);
-    pageHost.ifPresent(replicas::promoteOrigin);
+            .map(hosts -> new BudgetedPool(browser, hosts));
+    pageHosts = browser.choosePageHosts(origins);
+    pageHosts.forEach(replicas::promoteOrigin);
   }
 
   @Override
   CompletableFuture<?> loadPage() {
-    return loadDocuments(pageHost);
+    return loadDocuments(pageHosts);
   }
 
+  /** Unlike a browser, it then closes its connection to the mirror, to save a descriptor. */
   @Override
   CompletableFuture<?> fetchSchedule() {
-    return pollStatus();
+    return pollStatus().whenComplete((_, _) -> mirrorOrigins.forEach(Origin::closeConnection));
   }
 
   @Override

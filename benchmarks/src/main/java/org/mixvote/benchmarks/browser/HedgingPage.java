@@ -2,6 +2,7 @@ package org.mixvote.benchmarks.browser;
 
 import java.time.Duration;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -14,7 +15,7 @@ final class HedgingPage extends Page {
   private static final Duration STATUS_TIMEOUT = Duration.ofSeconds(8);
 
   private final HedgingPool pool;
-  private final Optional<Origin> pageHost;
+  private final List<Origin> pageHosts;
   private final int weakQuorumSize;
   private boolean isStatusConfirmed;
 
@@ -22,7 +23,7 @@ final class HedgingPage extends Page {
     super(browser);
     pool = new HedgingPool(browser);
     weakQuorumSize = browser.servers.getFaultCount() + 1;
-    pageHost = browser.choosePageHost(browser.createOrigins(browser.servers.replicas()));
+    pageHosts = browser.choosePageHosts(browser.createOrigins(browser.servers.replicas()));
   }
 
   @Override
@@ -30,7 +31,7 @@ final class HedgingPage extends Page {
     Query<Exchange> manifest =
         Query.createLookup(
             "manifest", "/manifest.json", (exchange, _) -> Optional.of(exchange.requireSuccess()));
-    return loadDocuments(pageHost)
+    return loadDocuments(pageHosts)
         .thenCompose(_ -> pool.runQuery(manifest, 1, /* isRetried= */ true));
   }
 

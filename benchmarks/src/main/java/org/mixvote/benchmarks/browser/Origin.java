@@ -20,6 +20,7 @@ import org.mixvote.transport.Futures;
  */
 final class Origin {
   private static final int CONNECT_TIMEOUT_SECONDS = 30;
+  private static final String CONNECT_FAILURE = "no TCP connection";
 
   private final EventLoop loop;
   private final Metrics metrics;
@@ -27,6 +28,7 @@ final class Origin {
   private final Optional<InetSocketAddress> sourceAddress;
   private final byte[] proxyHeader;
   private @Nullable Http2Client connection;
+  private @Nullable Channel channel;
   private @Nullable Ticket ticket;
 
   /** Creates an origin whose connections start with {@code proxyHeader}, which may be empty. */
@@ -41,6 +43,16 @@ final class Origin {
     this.metrics = metrics;
     this.address = address;
     this.proxyHeader = proxyHeader;
+  }
+
+  static boolean isConnectFailure(Throwable failure) {
+    return CONNECT_FAILURE.equals(Futures.unwrap(failure).getMessage());
+  }
+
+  void closeConnection() {
+    if (channel != null) {
+      var _ = channel.close();
+    }
   }
 
   /** Starts a request. Completing the result cancels it. */
@@ -95,6 +107,7 @@ final class Origin {
   private Http2Client connect() {
     long startNanos = System.nanoTime();
     Channel channel = new NioSocketChannel();
+    this.channel = channel;
     metrics.addCount("connection");
     // A reset leaves no socket in TIME_WAIT, which would exhaust the ephemeral ports.
     channel.config().setOption(ChannelOption.SO_LINGER, 0);
@@ -131,7 +144,7 @@ final class Origin {
                   if (connected.isSuccess()) {
                     tls.startHandshake(proxyHeader);
                   } else {
-                    client.failConnection(connected.cause().getClass().getSimpleName());
+                    client.failConnection(CONNECT_FAILURE);
                     var _ = channel.close();
                   }
                 });

@@ -4,6 +4,7 @@ import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.Base64;
 import java.util.HexFormat;
+import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ThreadLocalRandom;
@@ -52,19 +53,31 @@ abstract class Page {
     return ByteBuffer.wrap(ballot).getInt(2);
   }
 
-  /** Fetches the page and its configuration on one connection, without failover. */
-  final CompletableFuture<?> loadDocuments(Optional<Origin> host) {
-    if (host.isEmpty()) {
+  /** As in Chromium, only a refused TCP connection leads to the next of {@code hosts}. */
+  final CompletableFuture<Boolean> loadDocuments(List<Origin> hosts) {
+    if (hosts.isEmpty()) {
       return CompletableFuture.completedFuture(true);
     }
+    return fetchDocuments(hosts.getFirst())
+        .exceptionallyCompose(
+            failure ->
+                hosts.size() > 1 && Origin.isConnectFailure(failure)
+                    ? loadDocuments(hosts.subList(1, hosts.size()))
+                    : CompletableFuture.failedFuture(failure));
+  }
+
+  /** Fetches the page and its configuration on one connection. */
+  private CompletableFuture<Boolean> fetchDocuments(Origin host) {
     CompletableFuture<Boolean> document =
         hasDocument
             ? CompletableFuture.completedFuture(true)
             : browser
-                .fetchDocument(host.get(), "page", "/", NAVIGATION_TIMEOUT)
+                .fetchDocument(host, "page", "/", NAVIGATION_TIMEOUT)
                 .thenApply(_ -> hasDocument = true);
-    return document.thenCompose(
-        _ -> browser.fetchDocument(host.get(), "configuration", "/election.json", QUERY_TIMEOUT));
+    return document
+        .thenCompose(
+            _ -> browser.fetchDocument(host, "configuration", "/election.json", QUERY_TIMEOUT))
+        .thenApply(_ -> true);
   }
 
   final Query<Long> createCast(byte[] ballot) {

@@ -68,6 +68,9 @@ final class PhaseCommand implements Callable<Integer> {
   @Option(names = "--watchers", description = "Open count pages.")
   private int watcherCount;
 
+  @Option(names = "--poll-speedup", description = "Each watcher sends the polls of this many.")
+  private int pollSpeedup = 1;
+
   @Option(names = "--ramp-duration", description = "Seconds over which the watchers arrive.")
   private int rampSeconds = 30;
 
@@ -173,7 +176,8 @@ final class PhaseCommand implements Callable<Integer> {
       addArrival(
           0,
           rampSeconds,
-          visit -> visit.watchStatus(startNanos + TimeUnit.SECONDS.toNanos(phaseSeconds)));
+          visit ->
+              visit.watchStatus(startNanos + TimeUnit.SECONDS.toNanos(phaseSeconds), pollSpeedup));
     }
     arrivals.sort((first, second) -> Long.compare(first.offsetNanos(), second.offsetNanos()));
   }

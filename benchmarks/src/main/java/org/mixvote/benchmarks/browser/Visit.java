@@ -47,17 +47,18 @@ final class Visit {
         .thenCompose(_ -> runLaterStep("check", () -> page.checkReceipt(logIndex, ballot)));
   }
 
-  CompletableFuture<?> watchStatus(long endNanos) {
+  CompletableFuture<?> watchStatus(long endNanos, int pollSpeedup) {
     CompletableFuture<Void> end = new CompletableFuture<>();
     return runStep("watcher_page", arrivalNanos, page::loadPage)
         .thenCompose(
             _ -> {
-              pollUntil(System.nanoTime(), endNanos, end);
+              pollUntil(System.nanoTime(), endNanos, pollSpeedup, end);
               return end;
             });
   }
 
-  private void pollUntil(long dueNanos, long endNanos, CompletableFuture<Void> end) {
+  private void pollUntil(
+      long dueNanos, long endNanos, int pollSpeedup, CompletableFuture<Void> end) {
     metrics.addCount("started.poll");
     var _ =
         page.pollStatus()
@@ -68,14 +69,14 @@ final class Visit {
                   } else {
                     metrics.addCount("gave_up.poll");
                   }
-                  Duration delay = page.choosePollDelay();
+                  Duration delay = page.choosePollDelay().dividedBy(pollSpeedup);
                   if (System.nanoTime() + delay.toNanos() - endNanos > 0) {
                     end.complete(null);
                   } else {
                     var _ =
                         browser
                             .sleepFor(delay)
-                            .thenAccept(due -> pollUntil(due, endNanos, end))
+                            .thenAccept(due -> pollUntil(due, endNanos, pollSpeedup, end))
                             .exceptionally(
                                 error -> {
                                   end.completeExceptionally(error);
