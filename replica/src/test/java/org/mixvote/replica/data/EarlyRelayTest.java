@@ -5,9 +5,11 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.IOException;
 import java.time.Duration;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -19,8 +21,8 @@ import org.mixvote.tlog.blob.Blob;
 import org.mixvote.tlog.blob.MemoryBlob;
 import org.mixvote.transport.Futures;
 import org.mixvote.transport.http.HttpStatusException;
+import org.mixvote.transport.http.Response;
 import org.mixvote.trustee.relay.Announcements;
-import org.mixvote.trustee.relay.BlobAnnouncement;
 import org.mixvote.trustee.relay.BlobRelay;
 import org.mixvote.trustee.relay.RelayAssignment;
 
@@ -109,6 +111,43 @@ class EarlyRelayTest extends RelayFixture {
   }
 
   @Test
+  void nextHolderCannotDelayTheReadersOfABlobThatIsLoggedAfterItsAnnouncement() throws IOException {
+    startRelays(Map.of());
+    var _ = announceBlob(NEXT_HOLDER, OUTPUT);
+    assertThat(getRelay(OBSERVER).getEarlyAnnouncements(NEXT_HOLDER).awaitOutput()).isPresent();
+
+    loggedBlobs = List.of(OUTPUT.getReference());
+    driver.expireLease();
+    publishState();
+
+    assertThatThrownBy(() -> getRelay(OBSERVER).openBlob(OUTPUT.getReference(), NO_BOARD))
+        .hasMessageContaining("from the board");
+  }
+
+  @Test
+  void holderCannotDivertTheRequestsForAnEarlyOutputByAnnouncingItToo() throws IOException {
+    CompletableFuture<CompletableFuture<Response>> firstResponse = new CompletableFuture<>();
+    startRelays(
+        Map.of(
+            OBSERVER,
+            honest ->
+                request -> {
+                  CompletableFuture<Response> response = honest.handle(request);
+                  firstResponse.complete(response);
+                  return response;
+                }));
+    Hash inputHash = driver.getLease().inputHash();
+    RelayAssignment withoutObserver =
+        new RelayAssignment(inputHash, List.of(OBSERVER), Optional.empty());
+    var _ = announceBlob(HOLDER, OUTPUT, withoutObserver);
+    assertThat(getRelay(OBSERVER).getAnnouncements(driver.getLease()).awaitOutput()).isPresent();
+
+    sendAhead(inputHash, OUTPUT);
+
+    assertThat(firstResponse.join().join().getBody()).isNotEmpty();
+  }
+
+  @Test
   void successorHasNoStripe() throws IOException {
     Set<Long> successorChunks = ConcurrentHashMap.newKeySet();
     startRelays(
@@ -167,13 +206,8 @@ class EarlyRelayTest extends RelayFixture {
             driver.getLease().inputHash(),
             election.getManifest().getTrustees().subList(2, 7),
             Optional.empty());
-    byte[] announcement = new BlobAnnouncement(assignment, OUTPUT.getDescriptor()).toBytes();
 
-    assertThatThrownBy(
-            () ->
-                Futures.await(
-                    connect(HOLDER, OBSERVER)
-                        .post("/v1/relay/blobs", announcement, 0, Duration.ofMinutes(1))))
+    assertThatThrownBy(() -> Futures.await(announceBlob(HOLDER, OUTPUT, assignment)))
         .hasMessageContaining("5 relays are excluded, expected at most 4");
   }
 

@@ -157,9 +157,12 @@ abstract class RelayFixture {
   }
 
   CompletableFuture<Response> announceBlob(TrusteeId sender, Blob blob) {
-    BlobAnnouncement announcement =
-        new BlobAnnouncement(
-            RelayAssignment.ofAllRelays(driver.getLease().inputHash()), blob.getDescriptor());
+    return announceBlob(sender, blob, RelayAssignment.ofAllRelays(driver.getLease().inputHash()));
+  }
+
+  CompletableFuture<Response> announceBlob(
+      TrusteeId sender, Blob blob, RelayAssignment assignment) {
+    BlobAnnouncement announcement = new BlobAnnouncement(assignment, blob.getDescriptor());
     return connect(sender, TrusteeId.ofMixer(1))
         .post("/v1/relay/blobs", announcement.toBytes(), 0, Duration.ofMinutes(1));
   }

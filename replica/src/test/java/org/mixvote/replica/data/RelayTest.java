@@ -152,7 +152,7 @@ class RelayTest extends RelayFixture {
             (chunkIndex, errorCode) ->
                 assertRefused(
                     holder.get(
-                        "/v1/relay/blobs/" + OUTPUT.getReference().id() + "/" + chunkIndex,
+                        "/v1/relay/blobs/0/" + OUTPUT.getReference().id() + "/" + chunkIndex,
                         1 << 20,
                         Duration.ofMinutes(1)),
                     errorCode));

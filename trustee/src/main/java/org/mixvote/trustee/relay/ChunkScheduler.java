@@ -257,7 +257,10 @@ final class ChunkScheduler {
       download.untriedSources().removeAll(plan.listSubstitutes(download.sequenceNumber()));
     }
     CompletableFuture<Response> response =
-        context.peers().requestChunk(key.source(), download.descriptor(), download.chunkIndex());
+        context
+            .peers()
+            .requestChunk(
+                key.source(), plan.getHolder(), download.descriptor(), download.chunkIndex());
     ActiveRequest request = new ActiveRequest(key, download, System.nanoTime(), response);
     activeRequests.add(request);
     var _ =

@@ -103,6 +103,11 @@ final class LeaseTransfer {
     return announcements;
   }
 
+  boolean hasLoggedBlob() {
+    return blobs.stream()
+        .anyMatch(blob -> loggedBlobs.get().contains(blob.descriptor().getReference()));
+  }
+
   Optional<RelayedBlob> findBlob(Hash blobId) {
     return blobs.stream().filter(blob -> blob.descriptor().getId().equals(blobId)).findFirst();
   }

@@ -56,14 +56,14 @@ final class RelayPeers implements AutoCloseable {
 
   /** Requests a chunk, which the caller must check. Cancelling the future aborts the request. */
   CompletableFuture<Response> requestChunk(
-      TrusteeId peer, BlobDescriptor descriptor, int chunkIndex) {
-    String path = getChunkPath(descriptor, chunkIndex);
+      TrusteeId peer, TrusteeId holder, BlobDescriptor descriptor, int chunkIndex) {
+    String path = getChunkPath(holder, descriptor, chunkIndex);
     return getEndpoint(peer).get(path, descriptor.getChunkByteCount(chunkIndex), REQUEST_TIMEOUT);
   }
 
   /** Tells the holder that a chunk has arrived. A lost receipt only delays another chunk. */
   void sendReceipt(TrusteeId holder, BlobDescriptor descriptor, int chunkIndex) {
-    String path = getChunkPath(descriptor, chunkIndex) + RECEIPT_SUFFIX;
+    String path = getChunkPath(holder, descriptor, chunkIndex) + RECEIPT_SUFFIX;
     var _ = getEndpoint(holder).post(path, new byte[0], 0, REQUEST_TIMEOUT);
   }
 
@@ -76,8 +76,9 @@ final class RelayPeers implements AutoCloseable {
     endpoints.values().forEach(HttpEndpoint::close);
   }
 
-  private static String getChunkPath(BlobDescriptor descriptor, int chunkIndex) {
-    return BLOBS_PATH + "/" + descriptor.getId() + "/" + chunkIndex;
+  private String getChunkPath(TrusteeId holder, BlobDescriptor descriptor, int chunkIndex) {
+    int holderIndex = manifest.getTrustees().indexOf(holder);
+    return BLOBS_PATH + "/" + holderIndex + "/" + descriptor.getId() + "/" + chunkIndex;
   }
 
   private HttpEndpoint getEndpoint(TrusteeId peer) {

@@ -1,5 +1,6 @@
 package org.mixvote.trustee.relay;
 
+import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
@@ -7,6 +8,7 @@ import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
 import org.mixvote.common.ByteReader;
 import org.mixvote.common.Hash;
+import org.mixvote.election.json.Constraints;
 import org.mixvote.election.participant.TrusteeId;
 import org.mixvote.transport.Futures;
 import org.mixvote.transport.http.HttpStatusException;
@@ -27,6 +29,8 @@ final class RelayRoutes {
   /** How many minimum hedge delays a request waits for its lease or blob to become known. */
   private static final int WAITING_HEDGE_COUNT = 3;
 
+  private static final String CHUNK_PATH = RelayPeers.BLOBS_PATH + "/:holder/:id/:chunk";
+
   private final RelayContext context;
   private final TransferRegistry registry;
 
@@ -45,13 +49,8 @@ final class RelayRoutes {
         this::acceptAnnouncement);
     router.addPost(RelayPeers.SEED_PATH, Hash.BYTE_COUNT, limit, this::acceptSeed);
     router.addPost(RelayPeers.PREVIEW_PATH, Hash.BYTE_COUNT, limit, this::acceptPreview);
-    router.addGet(
-        RelayPeers.BLOBS_PATH + "/:id/:chunk", limit, chunkDecorator.apply(this::serveChunk));
-    router.addPost(
-        RelayPeers.BLOBS_PATH + "/:id/:chunk" + RelayPeers.RECEIPT_SUFFIX,
-        0,
-        limit,
-        this::acceptReceipt);
+    router.addGet(CHUNK_PATH, limit, chunkDecorator.apply(this::serveChunk));
+    router.addPost(CHUNK_PATH + RelayPeers.RECEIPT_SUFFIX, 0, limit, this::acceptReceipt);
     router.addPost(
         RelayPeers.PADDING_PATH,
         ConnectionWarmer.PADDING_BYTE_COUNT,
@@ -97,7 +96,7 @@ final class RelayRoutes {
     Hash blobId = Hash.fromHex(request.getPathParameter("id"));
     int chunkIndex = (int) request.getLongPathParameter("chunk");
     registry
-        .findTransfer(blobId)
+        .findTransfer(getHolder(request), blobId)
         .ifPresent(transfer -> transfer.recordReceipt(sender, blobId, chunkIndex));
     return CompletableFuture.completedFuture(Response.ofNoContent());
   }
@@ -106,10 +105,18 @@ final class RelayRoutes {
     TrusteeId sender = TrusteeRequests.identifySender(context.manifest(), request);
     Hash blobId = Hash.fromHex(request.getPathParameter("id"));
     long chunkIndex = request.getLongPathParameter("chunk");
+    TrusteeId holder = getHolder(request);
     return awaitTransfer(
-            () -> registry.findTransfer(blobId), "blob " + blobId + " is not announced")
+            () -> registry.findTransfer(holder, blobId), holder + " has not announced " + blobId)
         .thenCompose(transfer -> translateFailure(transfer.serveChunk(sender, blobId, chunkIndex)))
         .thenApply(Response::ofBytes);
+  }
+
+  private TrusteeId getHolder(Request request) {
+    List<TrusteeId> trustees = context.manifest().getTrustees();
+    long holderIndex = request.getLongPathParameter("holder");
+    Constraints.requireRange("holder", holderIndex, 0, trustees.size() - 1);
+    return trustees.get((int) holderIndex);
   }
 
   private CompletableFuture<LeaseTransfer> awaitTransfer(

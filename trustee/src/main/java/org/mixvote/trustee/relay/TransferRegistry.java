@@ -78,9 +78,13 @@ final class TransferRegistry implements AutoCloseable {
 
   /** Prefers the oldest, so that a later holder cannot capture the readers of a blob. */
   Optional<LeaseTransfer> findTransfer(Hash blobId) {
-    return List.of(nextTransfer, liveTransfer, previousTransfer).reversed().stream()
-        .flatMap(Optional::stream)
-        .filter(transfer -> transfer.findBlob(blobId).isPresent())
+    return streamTransfers(blobId).findFirst();
+  }
+
+  /** Any holder can announce another's blob too, with other relays. */
+  Optional<LeaseTransfer> findTransfer(TrusteeId holder, Hash blobId) {
+    return streamTransfers(blobId)
+        .filter(transfer -> transfer.getHolder().equals(holder))
         .findFirst();
   }
 
@@ -129,6 +133,12 @@ final class TransferRegistry implements AutoCloseable {
     notifyWaiters();
   }
 
+  private Stream<LeaseTransfer> streamTransfers(Hash blobId) {
+    return List.of(nextTransfer, liveTransfer, previousTransfer).reversed().stream()
+        .flatMap(Optional::stream)
+        .filter(transfer -> transfer.findBlob(blobId).isPresent());
+  }
+
   /** Returns whether the open transfers have changed. */
   private synchronized boolean updateLease(ElectionSnapshot snapshot) {
     if (isClosed || (newestSnapshot != null && snapshot.logSize() <= getSnapshot().logSize())) {
@@ -145,6 +155,10 @@ final class TransferRegistry implements AutoCloseable {
   }
 
   private void updateTransfers(Cascade cascade) {
+    // A next holder that has announced its predecessor's blob must not hold that blob's readers.
+    if (nextTransfer.filter(LeaseTransfer::hasLoggedBlob).isPresent()) {
+      discardNextTransfer();
+    }
     Optional<Lease> lease = cascade.getLease();
     if (!lease.equals(liveTransfer.flatMap(LeaseTransfer::findLease))) {
       liveTransfer.ifPresent(this::retireTransfer);
