@@ -4,10 +4,9 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
-import java.util.PriorityQueue;
-import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.LongSupplier;
 import org.mixvote.election.participant.TrusteeId;
@@ -20,13 +19,13 @@ import org.mixvote.election.participant.TrusteeId;
 final class ChunkPacer {
   private record Delivery(TrusteeId recipient, int sequenceNumber) {}
 
-  private record Waiter(Delivery delivery, int priority, CompletableFuture<Void> release) {}
+  private record Waiter(
+      Delivery delivery, int priority, int recipientLimit, CompletableFuture<Void> release) {}
 
   private final int windowSize;
   private final Duration receiptTimeout;
   private final LongSupplier clockNanos;
-  private final Queue<Waiter> waiters =
-      new PriorityQueue<>(Comparator.comparingInt(Waiter::priority));
+  private final List<Waiter> waiters = new ArrayList<>();
   private final Map<Delivery, Long> releaseTimesNanos = new HashMap<>();
   private boolean isStopped;
 
@@ -37,12 +36,22 @@ final class ChunkPacer {
     this.clockNanos = clockNanos;
   }
 
-  /** Returns a future that succeeds when the chunk may be sent; lower priorities go first. */
-  CompletableFuture<Void> awaitRelease(TrusteeId recipient, int sequenceNumber, int priority) {
+  /**
+   * Returns a future that succeeds when the chunk may be sent; lower priorities go first. It waits
+   * while its recipient has {@code recipientLimit} chunks in flight, so that one who withholds
+   * receipts cannot fill the window.
+   */
+  CompletableFuture<Void> awaitRelease(
+      TrusteeId recipient, int sequenceNumber, int priority, int recipientLimit) {
     Waiter waiter =
-        new Waiter(new Delivery(recipient, sequenceNumber), priority, new CompletableFuture<>());
+        new Waiter(
+            new Delivery(recipient, sequenceNumber),
+            priority,
+            recipientLimit,
+            new CompletableFuture<>());
     synchronized (this) {
       waiters.add(waiter);
+      waiters.sort(Comparator.comparingInt(Waiter::priority));
     }
     releaseChunks();
     return waiter.release();
@@ -69,11 +78,22 @@ final class ChunkPacer {
     synchronized (this) {
       long nowNanos = clockNanos.getAsLong();
       releaseTimesNanos.values().removeIf(time -> nowNanos - time > receiptTimeout.toNanos());
-      while (!waiters.isEmpty() && (isStopped || releaseTimesNanos.size() < windowSize)) {
-        released.add(waiters.remove());
-        releaseTimesNanos.put(released.getLast().delivery(), nowNanos);
+      Iterator<Waiter> candidates = waiters.iterator();
+      while (candidates.hasNext() && (isStopped || releaseTimesNanos.size() < windowSize)) {
+        Waiter waiter = candidates.next();
+        if (isStopped || countInFlight(waiter.delivery().recipient()) < waiter.recipientLimit()) {
+          candidates.remove();
+          released.add(waiter);
+          releaseTimesNanos.put(waiter.delivery(), nowNanos);
+        }
       }
     }
     released.forEach(waiter -> waiter.release().complete(null));
+  }
+
+  private long countInFlight(TrusteeId recipient) {
+    return releaseTimesNanos.keySet().stream()
+        .filter(delivery -> delivery.recipient().equals(recipient))
+        .count();
   }
 }

@@ -40,10 +40,10 @@ final class ChunkScheduler {
   private static final int TOTAL_WINDOW_SIZE = 110;
 
   /** 5 MB fill 1 Gbit/s at a round trip of 40 ms. */
-  private static final int DIRECT_WINDOW_SIZE = 14;
+  static final int DIRECT_WINDOW_SIZE = 14;
 
   private static final int MAXIMUM_WINDOW_SIZE = RelayPeers.MAXIMUM_CONNECTION_COUNT / 2;
-  private static final int FALLBACK_WINDOW_SIZE = 4;
+  static final int FALLBACK_WINDOW_SIZE = 4;
   private static final int HEDGE_LATENCY_FACTOR = 3;
 
   /** Honest stripes often lag by one transit time, and the holder sends a moved chunk twice. */

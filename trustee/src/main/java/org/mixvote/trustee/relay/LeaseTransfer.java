@@ -199,7 +199,10 @@ final class LeaseTransfer {
     return holder.equals(context.self())
         ? pacer
             .awaitRelease(
-                requester, sequenceNumber, getPlan().getPriority(requester, sequenceNumber))
+                requester,
+                sequenceNumber,
+                getPlan().getPriority(requester, sequenceNumber),
+                getRecipientLimit(requester))
             .thenCompose(_ -> blob.chunks().apply(index))
         : blob.chunks().apply(index);
   }
@@ -233,6 +236,13 @@ final class LeaseTransfer {
     grant.completeExceptionally(new IOException(holder + " did not get the expected lease"));
     blobsLoggedAtEnd.complete(logged);
     announcements.endLease();
+  }
+
+  private int getRecipientLimit(TrusteeId recipient) {
+    int share = Math.ceilDiv(PACING_WINDOW_SIZE, getPlan().getRelays().size());
+    return getPlan().isSuccessor(recipient)
+        ? ChunkScheduler.DIRECT_WINDOW_SIZE
+        : Math.max(ChunkScheduler.FALLBACK_WINDOW_SIZE, 2 * share);
   }
 
   private StripePlan getPlan() {

@@ -22,7 +22,7 @@ class ChunkPacerTest {
     for (int sequenceNumber : List.of(0, 1, 9, 3, 5)) {
       var _ =
           pacer
-              .awaitRelease(ofMixer(sequenceNumber), sequenceNumber, sequenceNumber)
+              .awaitRelease(ofMixer(sequenceNumber), sequenceNumber, sequenceNumber, 1)
               .thenRun(() -> releasedChunks.add(sequenceNumber));
     }
   }
@@ -49,10 +49,21 @@ class ChunkPacerTest {
   }
 
   @Test
+  void recipientThatWithholdsReceiptsHoldsOnlyItsShareOfTheWindow() {
+    var first = pacer.awaitRelease(ofMixer(0), 2, 2, 1);
+
+    pacer.recordReceipt(ofMixer(1), 1);
+    pacer.recordReceipt(ofMixer(3), 3);
+
+    assertThat(first).isNotDone();
+    assertThat(releasedChunks).containsExactly(0, 1, 3, 5);
+  }
+
+  @Test
   void stoppingLeavesNoRequestWaiting() {
     pacer.stopPacing();
 
     assertThat(releasedChunks).containsExactly(0, 1, 3, 5, 9);
-    assertThat(pacer.awaitRelease(ofMixer(2), 2, 2)).isCompleted();
+    assertThat(pacer.awaitRelease(ofMixer(2), 2, 2, 1)).isCompleted();
   }
 }
