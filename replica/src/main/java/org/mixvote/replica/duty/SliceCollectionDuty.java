@@ -42,7 +42,10 @@ final class SliceCollectionDuty implements Duty {
   private final DutyContext context;
   private final TrusteeBoard board;
   private final Map<Integer, PlaintextsMessage> messages = new HashMap<>();
-  private OptionalLong ownShardEndNanos = OptionalLong.empty();
+
+  /** When the shard of this replica was first seen with plaintexts. */
+  private OptionalLong ownShardTimeNanos = OptionalLong.empty();
+
   private boolean hasMetFalsePlaintexts;
 
   SliceCollectionDuty(DutyContext context, TrusteeBoard board) {
@@ -58,30 +61,42 @@ final class SliceCollectionDuty implements Duty {
     }
     SlicePlan plan = new SlicePlan(snapshot.manifest(), snapshot.getShards());
     int shardCount = snapshot.getShards().size();
-    for (int offset = 0; offset < shardCount; offset++) {
-      int shardIndex = Math.floorMod(context.self().index() - offset, shardCount);
-      Duration delay = plan.getHedgeDelay().multipliedBy((long) TAKEOVER_HEDGE_COUNT * offset);
-      if (!messages.containsKey(shardIndex) && !hasMetFalsePlaintexts && isNeeded(shardIndex)) {
-        if (!awaitTakeover(snapshot, delay)) {
-          break;
+    int ownIndex = context.self().index() % shardCount;
+    if (isNeeded(ownIndex)) {
+      publishPlaintexts(plan, ownIndex);
+      // Until the board logs plaintexts, it does not show which other replicas are late.
+      return;
+    }
+    long startNanos = ownShardTimeNanos.orElseGet(System::nanoTime);
+    ownShardTimeNanos = OptionalLong.of(startNanos);
+    for (int offset = 1; offset < shardCount; offset++) {
+      int shardIndex = Math.floorMod(ownIndex - offset, shardCount);
+      if (isNeeded(shardIndex)) {
+        Duration remaining =
+            plan.getHedgeDelay()
+                .multipliedBy((long) TAKEOVER_HEDGE_COUNT * offset)
+                .minusNanos(System.nanoTime() - startNanos);
+        if (remaining.isPositive()
+            && context.views().awaitNewerView(snapshot.logSize(), remaining)) {
+          return;
         }
-        collectShard(plan, shardIndex);
-        publishMessages();
-      }
-      if (ownShardEndNanos.isEmpty()) {
-        ownShardEndNanos = OptionalLong.of(System.nanoTime());
+        publishPlaintexts(plan, shardIndex);
       }
     }
-    publishMessages();
   }
 
-  /** Returns false if a newer view arrives before {@code delay} has passed since the own shard. */
-  private boolean awaitTakeover(ElectionSnapshot snapshot, Duration delay)
-      throws InterruptedException {
-    long nowNanos = System.nanoTime();
-    Duration remaining = delay.minusNanos(nowNanos - ownShardEndNanos.orElse(nowNanos));
-    return !remaining.isPositive()
-        || !context.views().awaitNewerView(snapshot.logSize(), remaining);
+  private void publishPlaintexts(SlicePlan plan, int shardIndex)
+      throws IOException, InterruptedException {
+    if (!messages.containsKey(shardIndex) && !hasMetFalsePlaintexts) {
+      collectShard(plan, shardIndex);
+    }
+    PlaintextsMessage message = messages.get(shardIndex);
+    ElectionSnapshot snapshot = context.getNewestSnapshot();
+    if (message != null
+        && snapshot.count().admitsPlaintexts(snapshot.manifest())
+        && isNeeded(shardIndex)) {
+      context.publisher().publishMessage(message);
+    }
   }
 
   private void collectShard(SlicePlan plan, int shardIndex)
@@ -119,16 +134,6 @@ final class SliceCollectionDuty implements Duty {
       }
     } catch (CancellationException _) {
       LOGGER.info("shard {} got other plaintexts while its slices were collected", shardIndex);
-    }
-  }
-
-  private void publishMessages() throws InterruptedException {
-    for (PlaintextsMessage message : messages.values()) {
-      ElectionSnapshot snapshot = context.getNewestSnapshot();
-      if (snapshot.count().admitsPlaintexts(snapshot.manifest())
-          && isNeeded(message.shardIndex())) {
-        context.publisher().publishMessage(message);
-      }
     }
   }
 

@@ -61,6 +61,29 @@ class SlicedDecryptionTest extends TrusteeFixture {
     assertDecryptedInSlices();
   }
 
+  @Test
+  void noShardIsTakenOverWhileTheBoardLogsNoPlaintexts() throws Exception {
+    withholdMessages(PlaintextsMessage.class);
+    startTrusteesExcept();
+    runVoting();
+    // Resubmissions are 500 ms apart, and the first takeover would follow as early.
+    waitUntil(
+        () ->
+            REPLICAS.stream()
+                .allMatch(
+                    replica ->
+                        getInterceptor(replica).messages.stream()
+                                .filter(PlaintextsMessage.class::isInstance)
+                                .count()
+                            >= 4));
+
+    for (TrusteeId replica : REPLICAS) {
+      assertThat(getInterceptor(replica).getMessages(PlaintextsMessage.class))
+          .map(PlaintextsMessage::shardIndex)
+          .containsExactly(replica.index());
+    }
+  }
+
   @ParameterizedTest
   @ValueSource(strings = {"silent", "refusing", "truncating"})
   void othersReplaceAMixerAndTwoReplicasThatAre(String fault) throws Exception {

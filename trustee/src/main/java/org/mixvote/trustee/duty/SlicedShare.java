@@ -6,6 +6,7 @@ import org.jspecify.annotations.Nullable;
 import org.mixvote.common.Hash;
 import org.mixvote.crypto.elgamal.ListHandle;
 import org.mixvote.election.state.ElectionSnapshot;
+import org.mixvote.election.state.cascade.Cascade;
 import org.mixvote.election.state.ceremony.Ceremony;
 import org.mixvote.math.Parallelism;
 import org.mixvote.trustee.board.TrusteeBoard;
@@ -61,6 +62,9 @@ final class SlicedShare {
     }
     if (timer != null) {
       timer.endStep("multiply");
+    }
+    if (context.getNewestSnapshot().cascade().flatMap(Cascade::predictNextHolder).isPresent()) {
+      slices = null;
     }
     return true;
   }
