@@ -10,6 +10,7 @@ import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.BooleanSupplier;
 import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
+import java.util.stream.Stream;
 import org.mixvote.common.Hash;
 import org.mixvote.crypto.decryption.AggregateDecryption;
 import org.mixvote.crypto.decryption.AggregateShare;
@@ -49,12 +50,14 @@ final class Interceptor {
   final List<TrusteeMessage> messages = new CopyOnWriteArrayList<>();
   final List<BlobReference> uploads = new CopyOnWriteArrayList<>();
   final List<Integer> shuffleGenerations = new CopyOnWriteArrayList<>();
+  final List<BlobReference> earlySends = new CopyOnWriteArrayList<>();
   final List<Hash> previews = new CopyOnWriteArrayList<>();
   final AtomicInteger proofCount = new AtomicInteger();
   final AtomicInteger decryptionCount = new AtomicInteger();
 
   volatile Predicate<TrusteeMessage> isWithheld = _ -> false;
   volatile Optional<BlobReference> announcedOutput = Optional.empty();
+  volatile Optional<BlobReference> announcedReply = Optional.empty();
   volatile Optional<BlobRelay> relay = Optional.empty();
   volatile UnaryOperator<BlobReader> readerDecorator = UnaryOperator.identity();
 
@@ -129,7 +132,10 @@ final class Interceptor {
     public Announcements getAnnouncements(Lease lease) {
       return relay
           .map(present -> present.getAnnouncements(lease))
-          .orElseGet(() -> Announcements.ofEndedLease(announcedOutput.stream().toList()));
+          .orElseGet(
+              () ->
+                  Announcements.ofEndedLease(
+                      Stream.concat(announcedOutput.stream(), announcedReply.stream()).toList()));
     }
 
     @Override
@@ -140,6 +146,11 @@ final class Interceptor {
     @Override
     public void previewOutput(TrusteeId successor, Hash outputHash) {
       previews.add(outputHash);
+    }
+
+    @Override
+    public void sendAhead(Hash inputHash, Blob blob) {
+      earlySends.add(blob.getReference());
     }
 
     @Override

@@ -192,11 +192,6 @@ class SaltedShuffleDutyTest extends TrusteeFixture {
     return board.storeBlob(MemoryBlob.of(original.reference().recordSize(), records));
   }
 
-  private ShuffleMessage awaitShuffleMessage(Interceptor recorder) throws InterruptedException {
-    waitUntil(() -> !recorder.getMessages(ShuffleMessage.class).isEmpty());
-    return recorder.getMessages(ShuffleMessage.class).getFirst();
-  }
-
   private static ShuffleDraft.Proof flipFirstBit(ShuffleDraft.Proof proof) {
     byte[] records = proof.reply().readRecords(0, proof.reply().getRecordCount());
     records[0] ^= 1;

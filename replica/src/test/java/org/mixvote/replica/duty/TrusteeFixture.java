@@ -20,6 +20,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.mixvote.common.VerificationException;
 import org.mixvote.crypto.elgamal.CiphertextList;
 import org.mixvote.election.entry.ReadyMessage;
+import org.mixvote.election.entry.ShuffleMessage;
 import org.mixvote.election.manifest.Committee;
 import org.mixvote.election.manifest.Manifest;
 import org.mixvote.election.manifest.RuleSettings;
@@ -230,6 +231,11 @@ abstract class TrusteeFixture {
     assertThat(trustees.values())
         .allSatisfy(trustee -> assertThat(trustee.getStatus().alarm()).isNull());
     return report;
+  }
+
+  ShuffleMessage awaitShuffleMessage(Interceptor recorder) throws InterruptedException {
+    waitUntil(() -> !recorder.getMessages(ShuffleMessage.class).isEmpty());
+    return recorder.getMessages(ShuffleMessage.class).getFirst();
   }
 
   /** Waits for the alarm of {@code trustee} and returns the name of the failed check. */
