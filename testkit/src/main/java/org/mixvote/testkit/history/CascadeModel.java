@@ -11,9 +11,11 @@ import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.mixvote.testkit.history.format.Archive;
@@ -26,6 +28,16 @@ final class CascadeModel {
   private static final int MAXIMUM_ATTEMPT = 100;
 
   record Lease(Trustee holder, String inputHash) {}
+
+  /** {@code newestListHash} is the holder's input, or else that of the next lease. */
+  record Turn(
+      int leaseCount,
+      Optional<Trustee> holder,
+      Optional<Trustee> nextMixer,
+      String newestListHash) {}
+
+  /** The turn at each log size from the first lease to the seal. */
+  final NavigableMap<Integer, Turn> turnsByLogSize = new TreeMap<>();
 
   /** The size of the shortest log that shows each lease. */
   final Map<Lease, Integer> leaseLogSizes = new HashMap<>();
@@ -103,6 +115,15 @@ final class CascadeModel {
         && holder == null
         && undecidedShuffles.size() < (isVersion1 ? 1 : 4)) {
       sealOrGrantLease(entry.index() + 1);
+    }
+    if (leaseCount > 0 && entry.index() < sealLogSize) {
+      turnsByLogSize.put(
+          entry.index() + 1,
+          new Turn(
+              leaseCount,
+              Optional.ofNullable(holder),
+              findReadyTrustee(Trustee.MIXER),
+              getLeasedListHash()));
     }
   }
 

@@ -71,6 +71,8 @@ enum Check {
   DECRYPTION_OF_CANCELLED_ELECTION("P6", "the trustee decrypts an election that is cancelled"),
   DECRYPTION_OF_OTHER_LIST("P6", "the decrypted list is not the sealed list"),
   SHUFFLE_SENT_BEFORE_LEASE("P6", "shuffle data left before a certified lease on its input"),
+  SHUFFLE_SENT_OUT_OF_TURN("P6", "shuffle data left ahead of a lease, but its mixer was not next"),
+  SHUFFLE_SENT_BEFORE_PROOF("P6", "shuffle data left before the list and the proof of its input"),
   FACTORS_REUSED("P6", "shuffles of two inputs share factors, which reveals the permutation"),
   ENTRY_DUPLICATED("P7", "the entry is logged twice"),
   SECOND_SHUFFLE(

@@ -11,6 +11,7 @@ import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import org.bouncycastle.math.ec.ECPoint;
 import org.mixvote.testkit.history.format.Bytes;
@@ -27,9 +28,9 @@ final class TrusteeChecker {
   private final ElectionModel election;
   private final CascadeModel cascade;
   private final Violations violations;
+  private final EarlySendChecker earlySends;
   private final Set<String> sentEntryIds = new HashSet<>();
   private final Map<String, String> outputIdsByInput = new LinkedHashMap<>();
-  private final Map<String, String> earlyOutputIdsByInput = new HashMap<>();
   private final Map<String, String> replyIdsByInput = new HashMap<>();
   private final Map<Trustee, String> markerNamesByAuthor = new HashMap<>();
 
@@ -40,6 +41,7 @@ final class TrusteeChecker {
     this.violations = violations;
     directory = dataDirectory.resolve(trustee.toString());
     cascade = election.cascade;
+    earlySends = new EarlySendChecker(dataDirectory, cascade, violations);
   }
 
   void checkSends() throws IOException {
@@ -55,8 +57,6 @@ final class TrusteeChecker {
     violations.require(
         !cascade.excludedTrustees.contains(trustee), Check.HONEST_TRUSTEE_EXCLUDED, trustee);
     violations.require(!cascade.isOverruled(trustee), Check.HONEST_VERDICT_OVERRULED, trustee);
-    outputIdsByInput.forEach(
-        (input, output) -> requireOneBlob(earlyOutputIdsByInput, input, output));
     if (outputIdsByInput.size() > 1) {
       checkFactors();
     }
@@ -85,8 +85,9 @@ final class TrusteeChecker {
     if (event.path("kind").asText().equals("blob_ahead")
         && !election.archive.rules.hasCommitments()) {
       // These secrets depend on the input, which therefore need not be leased or even logged.
-      if (event.required("purpose").asText().equals("shuffle_output")) {
-        requireOneBlob(earlyOutputIdsByInput, inputHash, blobId);
+      if (earlySends.checkSend(trustee, event)
+          && event.required("purpose").asText().equals("shuffle_output")) {
+        requireOneBlob(outputIdsByInput, inputHash, blobId);
       }
       return;
     }
@@ -181,9 +182,14 @@ final class TrusteeChecker {
     Set<ECPoint> factorSums = new HashSet<>();
     for (Map.Entry<String, String> shuffle : outputIdsByInput.entrySet()) {
       byte[] output = Files.readAllBytes(directory.resolve("sent").resolve(shuffle.getValue()));
+      Optional<Path> inputFile = earlySends.findInputFile(shuffle.getKey());
+      Ciphertexts input =
+          inputFile.isPresent()
+              ? Ciphertexts.decode(Files.readAllBytes(inputFile.get()))
+              : election.readList(shuffle.getKey());
       ECPoint factorSum =
           Group.sumPoints(Ciphertexts.decode(output).firstPoints())
-              .subtract(Group.sumPoints(election.readList(shuffle.getKey()).firstPoints()));
+              .subtract(Group.sumPoints(input.firstPoints()));
       violations.require(factorSums.add(factorSum), Check.FACTORS_REUSED, trustee);
     }
   }

@@ -138,6 +138,8 @@ class HistoryCheckerTest {
       mode = EnumSource.Mode.EXCLUDE,
       names = {
         "FACTORS_REUSED",
+        "SHUFFLE_SENT_OUT_OF_TURN",
+        "SHUFFLE_SENT_BEFORE_PROOF",
         "COMPLAINT_UNPROVEN",
         "REISSUE_UNAUTHORIZED",
         "REISSUE_INVALID",
@@ -267,6 +269,8 @@ class HistoryCheckerTest {
           ENTRY_OF_OTHER_PROOF,
           DECRYPTION_OF_CANCELLED_ELECTION ->
           throw new AssertionError("Version4RulesTest causes this violation");
+      case SHUFFLE_SENT_OUT_OF_TURN, SHUFFLE_SENT_BEFORE_PROOF ->
+          throw new AssertionError("EarlySendCheckerTest causes this violation");
       case FACTORS_REUSED -> throw new AssertionError("PlantedProofBugTest causes this violation");
     }
     assertThat(HistoryChecker.findViolations(directory))

@@ -47,12 +47,13 @@ record RunEditor(Path directory) {
         archive.checkpointNote.replaceFirst("\n\\d+\n", "\n" + size + "\n"));
   }
 
-  /** Records that mixer 1 sent an edited copy of its first blob with {@code purpose}. */
+  /** Records that mixer 1 sent an edited copy of its first upload with {@code purpose}. */
   void appendSend(String purpose, Consumer<ObjectNode> editor) throws IOException {
     List<ObjectNode> events = readEvents(SENDS);
     ObjectNode copy =
         events.stream()
             .filter(event -> event.path("purpose").asText().equals(purpose))
+            .filter(event -> event.required("kind").asText().equals("blob"))
             .findFirst()
             .orElseThrow();
     editor.accept(copy);
