@@ -222,7 +222,7 @@ public final class Trustee implements AutoCloseable {
         "early-shuffle",
         OWN_STEP,
         new EarlyShuffleDuty(context, precomputation, shuffleCache, board));
-    if (precomputation.allowsEarlyRelease()) {
+    if (self.isMixer() && precomputation.allowsEarlyRelease()) {
       scheduler.startDuty(
           "early-release", OWN_STEP, new EarlyReleaseDuty(context, shuffleCache, board));
     }

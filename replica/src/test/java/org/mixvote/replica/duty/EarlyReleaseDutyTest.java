@@ -105,6 +105,29 @@ class EarlyReleaseDutyTest extends TrusteeFixture {
   }
 
   @Test
+  void replicaThatIsNextSendsNothingAhead() throws Exception {
+    ShuffleMessage shuffle = startFirstStep(TestElection.VERSION_4_RULE_SETTINGS);
+    holder.isWithheld = _ -> false;
+    List.of(nextHolder, getInterceptor(SECOND_HOLDER))
+        .forEach(mixer -> mixer.isWithheld = _ -> false);
+    for (TrusteeId replica : REPLICAS) {
+      announceShuffle(getInterceptor(replica), shuffle);
+      getInterceptor(replica).isWithheld = ShuffleMessage.class::isInstance;
+    }
+    waitUntil(() -> getCascade().getAcceptedShuffles().size() == 3);
+    expireTimeout();
+    waitUntil(
+        () ->
+            REPLICAS.stream()
+                .allMatch(replica -> getCascade().findReadyAttempt(replica).isEmpty()));
+
+    Interceptor nextReplica = getInterceptor(getCascade().predictNextHolder().orElseThrow());
+    waitUntil(() -> nextReplica.proofCount.get() > 0);
+
+    assertNothingLeavesEarly(nextReplica);
+  }
+
+  @Test
   void malformedAnnouncedListRaisesNoAlarm() throws Exception {
     ShuffleMessage shuffle = startFirstStep(TestElection.VERSION_4_RULE_SETTINGS);
     BlobReference output = shuffle.output().reference();
