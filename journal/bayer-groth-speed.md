@@ -51,7 +51,7 @@ misses are bound by address translation, which adjacent lines would share.
 **What stands in the way.** A random cache line costs 10 ns, and Java has no prefetch instruction to hide that behind arithmetic. The squaring
 takes 2.3 ns against about 1.7 at the vector units' limit. So neither half of verification can gain over a third from local changes. Only hints avoid square roots.
 
-**Not built.** Karatsuba's method over the zero argument's rows needs 2,400 products instead of 4,225 (counted): 0.2 µs.
+Karatsuba's method over the zero argument's rows [came later](prover-critical-path.md).
 
 ## Small elections
 
