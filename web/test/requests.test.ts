@@ -1,6 +1,6 @@
 /** Which replicas a voter's page asks, and when, in simulated time. */
 import assert from "node:assert/strict";
-import { test, type TestContext } from "node:test";
+import { type Mock, test, type TestContext } from "node:test";
 import { Board } from "../src/client/board";
 import { ReplicaPool } from "../src/client/replicas";
 import { StatusWatcher } from "../src/client/status-watcher";
@@ -138,6 +138,22 @@ test("a cast backs off during an outage, and ends soon after it", async (context
     listCastTimesMs().map((timeMs) => Math.floor(timeMs / 500) / 2),
     [0, 0, 0, 0.5, 2, 4, 8, 12, 16, 20],
   );
+});
+
+test("a page that every replica refuses backs off across its queries", async (context) => {
+  let isRefusing = true;
+  const { board, requests, runUntilSettled } = startVoter(context, () => {
+    if (isRefusing) throw new TypeError("connection reset");
+    return undefined;
+  });
+  const fetchMock = globalThis.fetch as Mock<typeof fetch>;
+  for (let count = 0; count < 3; count++)
+    await assert.rejects(runUntilSettled(board.fetchCredential(1)));
+  // With the shortest jitter, the later queries each send requests at 0, 8, 16 and 24 s.
+  assert.ok(fetchMock.mock.callCount() <= 8 + 2 * 4, `${fetchMock.mock.callCount()} requests`);
+  isRefusing = false;
+  await runUntilSettled(board.fetchCredential(1));
+  assert.equal(requests.length, 1);
 });
 
 test("the retry budget spans queries, and limits only their rate", async (context) => {

@@ -69,6 +69,8 @@ export class ReplicaPool {
   private overloadTimeMs = -Infinity;
   /** When the retry budget is full again. */
   private budgetTimeMs = 0;
+  /** The failures and silences before the first response. */
+  private unansweredCount = 0;
   /** The time of the last response of any status. */
   lastResponseTimeMs = 0;
   /** When a query that is backing off sends its next request. */
@@ -183,11 +185,7 @@ export class ReplicaPool {
           if (outcome === "partial" && acceptedUrls.size < parallelism) return;
           if (outcome === "silent" && !signal.aborted) this.demoteReplica(target.url);
           isRetry = outcome !== "partial";
-          // More than f failures mean overload or an outage.
-          if (isRetry && ++failureCount > this.faultCount && outcome === "failed") {
-            const limitMs = BACKOFF_MS * 2 ** (failureCount - this.faultCount - 1);
-            backoffMs = (Math.min(limitMs, MAXIMUM_BACKOFF_MS) * (1 + Math.random())) / 2;
-          }
+          if (isRetry) backoffMs = this.computeBackoffMs(++failureCount, outcome);
         }
       };
 
@@ -204,6 +202,18 @@ export class ReplicaPool {
       scheduleTimeout();
       for (let count = 0; count < parallelism; count++) void askUntilSettled();
     }).finally(() => clearTimeout(timer));
+  }
+
+  /**
+   * More than f failures mean overload or an outage. A page that no replica has answered is being
+   * refused as a newcomer, so it counts the failures of all its queries, and waits twice as long.
+   */
+  private computeBackoffMs(failureCount: number, outcome: AttemptOutcome): number {
+    const isNewcomer = this.lastResponseTimeMs === 0;
+    const exponent = (isNewcomer ? ++this.unansweredCount : failureCount) - this.faultCount - 1;
+    if (exponent < 0 || (!isNewcomer && outcome !== "failed")) return 0;
+    const limitMs = Math.min(BACKOFF_MS * 2 ** exponent, MAXIMUM_BACKOFF_MS) * (isNewcomer ? 2 : 1);
+    return (limitMs * (1 + Math.random())) / 2;
   }
 
   /** Takes a request from the budget, which holds f + 1, and returns the time until it is due. */

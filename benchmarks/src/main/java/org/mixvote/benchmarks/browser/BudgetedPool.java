@@ -45,6 +45,7 @@ final class BudgetedPool {
   private long overloadTimeMs;
   private long budgetTimeMs;
   private long lastResponseTimeMs;
+  private int unansweredCount;
 
   BudgetedPool(Browser browser, List<Origin> origins) {
     this.browser = browser;
@@ -206,13 +207,19 @@ final class BudgetedPool {
       }
       browser.metrics.addCount((outcome == Outcome.SILENT ? "hedge." : "retry.") + query.name());
       demoteOrigin(origin);
-      long backoffMs = 0;
-      if (++failureCount > faultCount && outcome == Outcome.FAILED) {
-        long limitMs =
-            Math.min(BACKOFF_MS << Math.min(failureCount - faultCount - 1, 8), MAXIMUM_BACKOFF_MS);
-        backoffMs = ThreadLocalRandom.current().nextLong(limitMs / 2, limitMs);
+      failureCount++;
+      long limitMs = 0;
+      if (lastResponseTimeMs == 0 && ++unansweredCount > faultCount) {
+        limitMs = 2 * computeBackoffLimitMs(unansweredCount);
+      } else if (failureCount > faultCount && outcome == Outcome.FAILED) {
+        limitMs = computeBackoffLimitMs(failureCount);
       }
+      long backoffMs = (long) (limitMs * ThreadLocalRandom.current().nextDouble(0.5, 1));
       scheduleAttempt(Math.max(backoffMs, reserveRetry()));
+    }
+
+    private long computeBackoffLimitMs(int count) {
+      return Math.min(BACKOFF_MS << Math.min(count - faultCount - 1, 8), MAXIMUM_BACKOFF_MS);
     }
 
     private void recordResponse(Origin origin, Exchange exchange, long startTimeMs) {

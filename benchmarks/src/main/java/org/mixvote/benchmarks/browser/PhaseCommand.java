@@ -68,6 +68,11 @@ final class PhaseCommand implements Callable<Integer> {
   @Option(names = "--watchers", description = "Open count pages.")
   private int watcherCount;
 
+  @Option(
+      names = "--watcher-generators",
+      description = "The last generators, which then run all watchers and delay no voter.")
+  private int watcherGeneratorCount;
+
   @Option(names = "--poll-speedup", description = "Each watcher sends the polls of this many.")
   private int pollSpeedup = 1;
 
@@ -172,7 +177,7 @@ final class PhaseCommand implements Callable<Integer> {
           phaseSeconds,
           visit -> visit.checkReceipt(ballots.getLogIndex(index), ballots.getBallot(index)));
     }
-    for (int count = computeShare(watcherCount); count > 0; count--) {
+    for (int count = computeWatcherShare(); count > 0; count--) {
       addArrival(
           0,
           rampSeconds,
@@ -183,7 +188,16 @@ final class PhaseCommand implements Callable<Integer> {
   }
 
   private int computeShare(double totalCount) {
-    return (int) Math.round(totalCount / generatorCount);
+    int sharingCount = generatorCount - watcherGeneratorCount;
+    return generatorIndex < sharingCount ? (int) Math.round(totalCount / sharingCount) : 0;
+  }
+
+  private int computeWatcherShare() {
+    if (watcherGeneratorCount == 0) {
+      return computeShare(watcherCount);
+    }
+    boolean runsWatchers = generatorIndex >= generatorCount - watcherGeneratorCount;
+    return runsWatchers ? watcherCount / watcherGeneratorCount : 0;
   }
 
   private void addArrival(
