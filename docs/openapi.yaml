@@ -129,7 +129,7 @@ paths:
         - $ref: "#/components/parameters/LogSize"
         - name: wait
           in: query
-          description: With false, a reschedule is answered with `postponement_pending` as soon as it is stored
+          description: With false, an order that replicas store is answered with `postponement_pending` as soon as it is stored
           schema: {type: boolean, default: true}
       requestBody:
         required: true
@@ -358,6 +358,7 @@ components:
               format_version: {type: integer, const: 1}
               status: {type: string}
               signatures: {type: array, items: {$ref: "#/components/schemas/ReplicaSignature"}}
+              outcome_receipts: {type: array, items: {type: string}}
               report: {type: string}
               report_signature: {$ref: "#/components/schemas/ReplicaSignature"}
     PageConfiguration:

@@ -6,6 +6,7 @@ import { registerCheckingTests } from "./screens/checking";
 import { registerCorrectionTests } from "./screens/corrections";
 import { registerOrderTests } from "./screens/orders";
 import { registerPartTests } from "./screens/parts";
+import { registerResultTests } from "./screens/results";
 import { registerSendingTests } from "./screens/sending";
 import { registerSessionTests } from "./screens/sessions";
 import { registerWatchingTests } from "./screens/watching";
@@ -20,5 +21,6 @@ void describe("voting page with a mock board", async () => {
   registerWatchingTests(testSite);
   registerCorrectionTests(testSite);
   registerOrderTests(testSite);
+  registerResultTests(testSite);
   registerPartTests(testSite);
 });

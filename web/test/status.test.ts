@@ -125,6 +125,21 @@ test("a frozen mirror is stale after 30 s, and only a voter then asks a replica"
   assert.equal((await pollStatus("voter")).summary, "live voting");
 });
 
+test("a frozen mirror keeps a watcher from the result for 10 minutes after the close", async (context) => {
+  const { mock, pollStatus } = startWatcher(context, undefined, () => frozenFile);
+  const closeTimeMs = Date.now() + 1_500_000;
+  mock.alterStatus = (status) => ({ ...status, close_time_ms: closeTimeMs });
+  const frozenFile: StatusFile = mock.buildStatusFile(0);
+  mock.stage = "counted";
+  let view = await pollStatus();
+  while (view.sourceIndexes.length === 1 && Date.now() < closeTimeMs + 620_000) {
+    context.mock.timers.tick(12_000);
+    view = await pollStatus();
+  }
+  assert.equal(view.summary, "live finished");
+  assert.ok(Date.now() > closeTimeMs);
+});
+
 test("a watcher stays with a mirror that fails for less than 30 s", async (context) => {
   let isFailing = false;
   const { mock, pollStatus } = startWatcher(context, undefined, (): object =>

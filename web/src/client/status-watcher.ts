@@ -7,12 +7,11 @@ const STATUS_TIMEOUT_MS = 13_000;
 export const STALE_AGE_MS = 30_000;
 /** One replica's report can sustain a confirmed interruption for this long. */
 const CONFIRMATION_LIFETIME_MS = 60_000;
+/** Stale mirrors keep a watcher from the result for 1 to 2 times this long. */
+const BYPASS_INTERVAL_MS = 600_000;
 
-export interface StatusView {
-  /** The signed status with the largest log size. */
-  status?: Status;
-  /** The claims that came with `status`. */
-  report?: Report;
+/** The signed status with the largest log size, and what came with it. */
+export interface StatusView extends Partial<SignedStatus> {
   /**
    * "starting", "interrupted": f + 1 replicas report that the board has not started, or is not
    * running. "unconfirmed": the status is stale for an unknown reason. "disconnected": no source
@@ -35,6 +34,9 @@ function computeLeadMs({ claims }: Report, status: Status | undefined): number {
 export class StatusWatcher {
   private status?: Status;
   private report?: Report;
+  private receipts?: unknown;
+  /** When a watcher whose mirrors stay stale next asks the replicas. */
+  private bypassTimeMs = 0;
   private interruptionTimeMs = 0;
   /** Only a status beyond the last live one can show that the device's clock is wrong. */
   private liveLogSize = 0;
@@ -47,17 +49,23 @@ export class StatusWatcher {
   }
 
   /**
-   * A watcher leaves the mirrors only if none answers: in an outage all watchers find them stale,
-   * and would prolong it. A voter needs a replica anyway.
+   * A watcher leaves the mirrors if none answers, and otherwise rarely: in an outage all watchers
+   * find them stale, and would prolong it. A voter needs a replica anyway.
    */
   async refreshView(role: "voter" | "watcher"): Promise<StatusView> {
     const { mirrors, replicas } = this.board;
     const startTimeMs = Date.now();
     let condition = mirrors ? await this.askMirrors(mirrors) : "disconnected";
-    if (condition === "disconnected" || (condition !== "live" && role === "voter"))
+    const isBypassDue = this.bypassTimeMs > 0 && startTimeMs >= this.bypassTimeMs;
+    if (condition === "live" || isBypassDue || !this.bypassTimeMs)
+      this.bypassTimeMs = startTimeMs + BYPASS_INTERVAL_MS * (1 + Math.random());
+    const mayBypass =
+      role === "voter" || (isBypassDue && this.getTimeMs() > (this.status?.close_time_ms ?? 0));
+    if (condition === "disconnected" || (condition !== "live" && mayBypass))
       condition = await this.askReplicas();
-    const { status, report } = this;
-    return { status, report, condition, isConnected: replicas.lastResponseTimeMs >= startTimeMs };
+    const { status, report, receipts } = this;
+    const isConnected = replicas.lastResponseTimeMs >= startTimeMs;
+    return { status, report, receipts, condition, isConnected };
   }
 
   private async askMirrors(mirrors: ReplicaPool): Promise<StatusView["condition"]> {
@@ -129,9 +137,10 @@ export class StatusWatcher {
       .catch(() => undefined);
   }
 
-  private recordFile({ status, report }: SignedStatus): void {
+  private recordFile({ status, report, receipts }: SignedStatus): void {
     if (!status || status.log_size < (this.status?.log_size ?? 0)) return;
     this.status = status;
+    this.receipts = receipts;
     // A mirror can combine a current status with any report that a replica has ever signed.
     this.report = computeLeadMs(report, status) >= -STALE_AGE_MS ? report : undefined;
     // A signed tick cannot be in the future.

@@ -69,6 +69,8 @@ export interface Report {
 export interface SignedStatus {
   status?: Status;
   report: Report;
+  /** The receipts of the outcome's entries, not yet verified. */
+  receipts?: unknown;
 }
 
 interface JsonSignature {
@@ -80,6 +82,7 @@ interface StatusFile {
   format_version: number;
   status?: string;
   signatures?: JsonSignature[];
+  outcome_receipts?: unknown;
   report: string;
   report_signature: JsonSignature;
 }
@@ -116,6 +119,7 @@ export function decodeSignedStatus(election: Election, body: Uint8Array): Signed
     status: status
       ? parseSignedText(election, "status", status, signatures, election.weakQuorumSize)
       : undefined,
+    receipts: file.outcome_receipts,
     report: {
       replicaIndex: signer.replica_index,
       claims: { ...parseSignedText<object>(election, "status-report", file.report, [signer], 1) },

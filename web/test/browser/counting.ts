@@ -98,6 +98,7 @@ export function registerCountingTests({ cluster, testInBrowser }: Fixture): void
 
       await page.getByRole("link", { name: "Watch the count" }).click();
       await inspectScreen(page, "watch-result", "invalid: 0");
+      await waitForText(page, "This device has verified that 3 servers entered these totals");
       const expectedTotals = Object.values(audit.tally).flatMap(({ choices, blank }) => [
         ...Object.values(choices),
         blank,

@@ -107,6 +107,21 @@ export class MockBoard {
     return this.formatReceipt(this.entries.length - 1);
   }
 
+  /** Logs a replica's Result for `result`, and returns its receipt. */
+  logResult(replicaIndex: number, result: NonNullable<Status["result"]>): string {
+    const encodeCount = (count: number) => encodeUint(count, 4);
+    const entry = concatBytes(
+      Uint8Array.of(0x28, 1, 1, 0, replicaIndex, ...new Uint8Array(32)),
+      ...[result.counted_ballot_count, result.invalid_ballot_count].map(encodeCount),
+      encodeList(
+        Object.values(result.tally).map(({ choices, blank }) =>
+          concatBytes(encodeList(Object.values(choices).map(encodeCount)), encodeCount(blank)),
+        ),
+      ),
+    );
+    return this.formatReceipt(this.entries.push(entry) - 1);
+  }
+
   revokeCredential(rollIndex: number, reason: Revocation["reason"]): void {
     const logIndex = this.entries.push(Uint8Array.of(0xff, rollIndex)) - 1;
     this.revocations.set(rollIndex, { reason, logIndex, timeMs: BALLOT_TIME_MS });

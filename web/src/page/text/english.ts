@@ -266,6 +266,10 @@ export const ENGLISH = {
   "result.minimum": "A count needs at least {count} ballots.",
   "result.summaryOnly":
     "The summary holds only these totals. The election office publishes the full result file, which an audit can check.",
+  "result.proven":
+    "This device has verified that {count} servers entered these totals in the public record.",
+  "result.unproven":
+    "These totals are signed, but came without their proof from the public record.",
   "audit.title": "Audit it yourself",
   "audit.text": "After the count, anyone can verify every proof and recompute the result.",
   "audit.copy": "Copy the command",

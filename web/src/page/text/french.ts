@@ -273,6 +273,10 @@ export const FRENCH: typeof ENGLISH = {
   "result.minimum": "Un dépouillement exige au moins {count} bulletins.",
   "result.summaryOnly":
     "Le résumé ne contient que ces totaux. Le bureau électoral publie le fichier complet du résultat, qu’un audit peut vérifier.",
+  "result.proven":
+    "Cet appareil a vérifié que {count} serveurs ont inscrit ces totaux au registre public.",
+  "result.unproven":
+    "Ces totaux sont signés, mais sont arrivés sans leur preuve issue du registre public.",
   "audit.title": "Auditer vous-même",
   "audit.text":
     "Après le dépouillement, chacun peut vérifier toutes les preuves et recalculer le résultat.",

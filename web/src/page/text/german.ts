@@ -276,6 +276,10 @@ export const GERMAN: typeof ENGLISH = {
   "result.minimum": "Eine Auszählung braucht mindestens {count} Stimmen.",
   "result.summaryOnly":
     "Die Zusammenfassung enthält nur diese Summen. Das Wahlamt veröffentlicht die vollständige Ergebnisdatei, die ein Audit prüfen kann.",
+  "result.proven":
+    "Dieses Gerät hat geprüft, dass {count} Server diese Summen in das öffentliche Verzeichnis eingetragen haben.",
+  "result.unproven":
+    "Diese Summen sind signiert, kamen aber ohne ihren Nachweis aus dem öffentlichen Verzeichnis.",
   "audit.title": "Selbst nachprüfen",
   "audit.text": "Nach der Auszählung können alle jeden Beweis prüfen und das Ergebnis nachrechnen.",
   "audit.copy": "Befehl kopieren",

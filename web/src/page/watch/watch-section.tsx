@@ -8,12 +8,13 @@ import { explainFailure } from "../problem";
 import type { SectionProperties } from "../section";
 import { formatDateTime, getText, type MessageKey } from "../text";
 import { AuditCard } from "./audit-card";
-import { ResultCard, TurnoutCard } from "./charts";
 import { parseClaims } from "./claims";
 import { formatAge } from "./formats";
 import { FailureNotices, HealthCard } from "./health-card";
 import { NextStepCard } from "./next-step-card";
+import { ResultCard } from "./result-card";
 import { CascadeCard, OperatorCard } from "./trustees";
+import { TurnoutCard } from "./turnout-card";
 import "../styles/watch.css";
 
 const STEP_NAMES: MessageKey[] = [
@@ -102,6 +103,7 @@ export function WatchSection({ board }: SectionProperties) {
             <ResultCard
               election={election}
               result={status.result}
+              receipts={view.receipts}
               timeMs={status.waiting.since_time_ms}
             />
           )}

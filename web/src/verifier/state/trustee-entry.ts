@@ -8,6 +8,7 @@ import {
   requireCheck,
   VerificationError,
 } from "../../protocol/encoding";
+import { readTotals } from "../../protocol/totals";
 import {
   type BlobDimensions,
   type BlobReference,
@@ -77,17 +78,6 @@ function readVerdict(election: Election, reader: ByteReader) {
     "expected a failed check of 1 to 100 printable ASCII characters",
   );
   return { subject, subjectAuthor, subjectHash, failedCheck };
-}
-
-function readTotals(reader: ByteReader) {
-  return {
-    ballotCount: reader.readUint(4),
-    invalidCount: reader.readUint(4),
-    questions: reader.readList(() => ({
-      choiceTotals: reader.readList(() => reader.readUint(4)),
-      blankTotal: reader.readUint(4),
-    })),
-  };
 }
 
 export type Totals = ReturnType<typeof readTotals>;

@@ -144,6 +144,26 @@ class OutageCommandTest {
 
   @Test
   @Timeout(300)
+  void cancellationSurvivesTheOutage() throws Exception {
+    startBoard();
+    runBoardCommand("cancel propose --reason Order --output ./order").assertSuccess();
+    String submission = signProposal("cancel", "order") + " --timeout 1";
+    stopNodes();
+
+    startReplicas(1, TestElection.OPENING_TIME.plusMinutes(1));
+    runBoardCommand(submission).assertFailure(1, "1 of 4 replicas, so the others can still begin");
+    stopNodes();
+    startReplicas(2, TestElection.OPENING_TIME.plusMinutes(1));
+    runBoardCommand(submission)
+        .assertFailure(1, "2 of 4 replicas, and is logged before decryption");
+    stopNodes();
+
+    startReplicas(REPLICA_COUNT, TestElection.OPENING_TIME.plusMinutes(2));
+    waitForStatus(status -> status.cancellation() != null);
+  }
+
+  @Test
+  @Timeout(300)
   void supersededEmbargoExtensionIsNotInEffect() throws Exception {
     startBoard();
     String first = logExtension("first", "2030-06-10T08:00Z");

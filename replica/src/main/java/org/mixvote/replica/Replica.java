@@ -175,7 +175,7 @@ public final class Replica implements AutoCloseable {
                     .andThen(recentSnapshots::recordSnapshot)
                     .andThen(finalLog::recordSnapshot),
                 forkAlarm::isRaised,
-                new DuePostponements(configuration.dataDirectory(), state)),
+                new DueOrders(configuration.dataDirectory(), state)),
             decorator,
             clock);
 
@@ -229,6 +229,7 @@ public final class Replica implements AutoCloseable {
             board,
             manifest,
             key,
+            directory,
             recentSnapshots,
             () ->
                 reporter.buildReport(
@@ -238,7 +239,7 @@ public final class Replica implements AutoCloseable {
     signedStatus.addRoutes(api.getPublicRouter(), api.getNodeRouter());
     monitor.addReportRoute(api.getNodeRouter());
     addRoutes(api, data, state);
-    PendingPostponements postponements = PendingPostponements.start(directory, board, state);
+    PendingOrders postponements = PendingOrders.start(directory, board, state);
     resources.addResource(postponements);
     api.getPublicRouter()
         .decorateHandlers(

@@ -6,8 +6,10 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.mixvote.replica.LocalElection.TIMEOUT;
 
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
@@ -32,12 +34,16 @@ import org.mixvote.client.voting.BallotReceipt;
 import org.mixvote.client.voting.VoterClient;
 import org.mixvote.common.Hash;
 import org.mixvote.common.VerificationException;
+import org.mixvote.election.entry.ElectionEntry;
 import org.mixvote.election.entry.Reschedule;
+import org.mixvote.election.entry.ResultMessage;
 import org.mixvote.election.entry.RevocationReason;
+import org.mixvote.election.entry.TrusteeEntry;
 import org.mixvote.election.state.ballots.LoggedRevocation;
 import org.mixvote.election.testing.TestElection;
 import org.mixvote.tlog.LogIdentity;
 import org.mixvote.tlog.checkpoint.CheckpointVerifier;
+import org.mixvote.tlog.checkpoint.Receipt;
 import org.mixvote.transport.Futures;
 import org.mixvote.transport.http.HttpEndpoint;
 import org.mixvote.transport.http.Response;
@@ -54,7 +60,7 @@ class CollectedAnswersTest {
   @Test
   void collectsSignaturesAlthoughItsSuccessorForgesThem() throws IOException {
     try (LocalElection local = new LocalElection(directory, 4)) {
-      local.startReplica(0);
+      Replica first = local.startReplica(0);
       local.startReplica(1, Optional.empty(), Optional.empty(), createForger());
       List<Replica> others = List.of(local.startReplica(2), local.startReplica(3));
       local.startMixer();
@@ -79,6 +85,27 @@ class CollectedAnswersTest {
           .isEqualTo(finished);
       others.forEach(Replica::close);
       assertThat(fetchStatus(collector).verifyStatus(identity)).contains(finished);
+
+      // Only the forger still runs, so the signatures cannot be collected again.
+      first.close();
+      first = local.startReplica(0);
+      SignedStatus restored = fetchStatus(local.openEndpoint(0));
+      assertThat(restored.verifyStatus(identity)).contains(finished);
+      assertThat(verifyOutcomeEntries(restored, identity))
+          .map(TrusteeEntry.class::cast)
+          .allSatisfy(entry -> assertThat(entry.message()).isInstanceOf(ResultMessage.class))
+          .map(TrusteeEntry::author)
+          .doesNotHaveDuplicates()
+          .hasSize(identity.getQuorumSize());
+
+      first.close();
+      Path file = directory.resolve("replica-0/final-status.json");
+      Files.writeString(file, Files.readString(file).replace("certified", "cancelled"));
+      local.startReplica(0);
+      assertThat(fetchStatus(local.openEndpoint(0)).status()).isNull();
+      local.startReplica(2);
+      assertThat(waitForStatus(local.openEndpoint(0), identity, status -> status.result() != null))
+          .isEqualTo(finished);
     }
   }
 
@@ -124,7 +151,20 @@ class CollectedAnswersTest {
       assertThat(status.result()).hasFieldOrPropertyWithValue("outcome", "cancelled");
       assertThat(status.cancellation()).hasFieldOrPropertyWithValue("reason", "Order 17");
       assertThat(status.rollChanges().ineligibleCount()).isEqualTo(1);
+      assertThat(verifyOutcomeEntries(fetchStatus(replica), identity))
+          .containsExactly(election.signCancellation("Order 17"));
     }
+  }
+
+  private static List<ElectionEntry> verifyOutcomeEntries(
+      SignedStatus signed, LogIdentity identity) {
+    List<ElectionEntry> entries = new ArrayList<>();
+    for (String text : Objects.requireNonNull(signed.outcomeReceipts())) {
+      Receipt receipt = Receipt.parseText(identity, text.getBytes(UTF_8));
+      receipt.verify(new CheckpointVerifier(identity));
+      entries.add(ElectionEntry.fromEntry(receipt.getEntry()));
+    }
+    return entries;
   }
 
   private static void submitEntry(HttpEndpoint replica, byte[] entry) throws IOException {
@@ -195,13 +235,15 @@ class CollectedAnswersTest {
     var first = Objects.requireNonNull(signed.signatures()).getFirst();
     for (SignedStatus altered :
         List.of(
-            new SignedStatus(1, text.replace("voting", "mixing"), signed.signatures(), "", first),
-            new SignedStatus(1, text, List.of(first), "", first),
-            new SignedStatus(1, text, List.of(first, first), "", first))) {
+            new SignedStatus(
+                1, text.replace("voting", "mixing"), signed.signatures(), null, "", first),
+            new SignedStatus(1, text, List.of(first), null, "", first),
+            new SignedStatus(1, text, List.of(first, first), null, "", first))) {
       assertThatThrownBy(() -> altered.verifyStatus(identity))
           .isInstanceOf(VerificationException.class);
     }
-    assertThatThrownBy(() -> new SignedStatus(1, null, null, text, first).verifyReport(identity))
+    assertThatThrownBy(
+            () -> new SignedStatus(1, null, null, null, text, first).verifyReport(identity))
         .isInstanceOf(VerificationException.class);
   }
 

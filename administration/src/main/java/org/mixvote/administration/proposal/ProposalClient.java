@@ -20,6 +20,7 @@ import org.mixvote.client.status.ElectionStatus;
 import org.mixvote.client.status.StatusClient;
 import org.mixvote.common.VerificationException;
 import org.mixvote.election.entry.ElectionEntry;
+import org.mixvote.election.entry.Orders;
 import org.mixvote.election.entry.Reschedule;
 import org.mixvote.election.entry.RescheduleEntry;
 import org.mixvote.election.manifest.Manifest;
@@ -128,11 +129,24 @@ public final class ProposalClient implements AutoCloseable {
     try (BoardConnection connection = BoardConnection.connectPublic(vertx, manifest, replicaUrls)) {
       return Futures.await(connection.submitEntry(entry.toEntry(), timeout));
     } catch (IOException failure) {
-      long holderCount = entry instanceof RescheduleEntry ? countHolders(entry.toEntry()) : 0;
+      long holderCount =
+          Orders.isStored(entry.toEntry(), manifest.getRules()) ? countHolders(entry.toEntry()) : 0;
       if (holderCount == 0) {
         throw failure;
       }
       int requiredCount = manifest.getLogIdentity().getWeakQuorumSize();
+      if (!(entry instanceof RescheduleEntry)) {
+        throw new VerificationException(
+            "order.pending",
+            "the board is down or slow. The order is pending at %s of %s replicas, %s"
+                .formatted(
+                    holderCount,
+                    manifest.getReplicas().size(),
+                    holderCount < requiredCount
+                        ? "so the others can still begin decryption without it. Repeat this command until it is pending at %s, or has a receipt"
+                            .formatted(requiredCount)
+                        : "and is logged before decryption begins, unless that has already happened. Repeat this command when the board returns, for the receipt"));
+      }
       if (holderCount < requiredCount) {
         throw new VerificationException(
             "postponement.pending",
@@ -154,8 +168,8 @@ public final class ProposalClient implements AutoCloseable {
     }
   }
 
-  /** Offers {@code postponement} to every replica, and counts those that keep it pending. */
-  private long countHolders(byte[] postponement) {
+  /** Offers {@code order} to every replica, and counts those that keep it pending. */
+  private long countHolders(byte[] order) {
     List<CompletableFuture<Optional<String>>> replies =
         endpoints.stream()
             .map(
@@ -163,7 +177,7 @@ public final class ProposalClient implements AutoCloseable {
                     endpoint
                         .post(
                             "/v1/entries?wait=false",
-                            postponement,
+                            order,
                             Receipt.MAXIMUM_BYTE_COUNT,
                             PROBE_TIMEOUT)
                         .handle((_, failure) -> findHolderId(endpoint, failure)))

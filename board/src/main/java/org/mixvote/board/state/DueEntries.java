@@ -29,7 +29,7 @@ public interface DueEntries {
 
   /**
    * Returns an entry that this replica holds, that is valid after a tick 1 ms later than the last,
-   * and that can never be logged after a tick at {@code timeMillis}.
+   * and that may be too late after a tick at {@code timeMillis}.
    */
   Optional<Entry> findDueEntry(long timeMillis);
 }

@@ -16,12 +16,14 @@ import org.mixvote.tlog.ReplicaSignature;
  * The file of docs/specification/status.md, which untrusted caches may serve.
  *
  * @param status a {@link LogStatus} as JSON text; absent until f + 1 replicas have signed one
+ * @param outcomeReceipts the receipts of the entries that decide the outcome, once there is one
  * @param report a {@link ReplicaReport} as JSON text
  */
 public record SignedStatus(
     int formatVersion,
     @Nullable String status,
     @Nullable List<ReplicaSignature> signatures,
+    @Nullable List<String> outcomeReceipts,
     String report,
     ReplicaSignature reportSignature) {
   public static final int FORMAT_VERSION = 1;

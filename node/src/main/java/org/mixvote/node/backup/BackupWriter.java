@@ -26,7 +26,7 @@ import org.mixvote.election.participant.Address;
 import org.mixvote.node.AdminClient;
 import org.mixvote.node.directory.NodeSettings;
 import org.mixvote.node.directory.PinnedNode;
-import org.mixvote.replica.PendingPostponements;
+import org.mixvote.replica.PendingOrders;
 import org.mixvote.replica.Replica;
 import org.mixvote.replica.ReplicaAdmin;
 import org.mixvote.trustee.storage.TrusteeDirectory;
@@ -114,7 +114,7 @@ public final class BackupWriter {
 
   /** Call it before the snapshot: the replica deletes a postponement's file once it is logged. */
   private void addPostponements() throws IOException {
-    Path directory = PendingPostponements.getDirectory(dataDirectory);
+    Path directory = PendingOrders.getDirectory(dataDirectory);
     for (Path file : Directories.listFileSizes(directory).keySet()) {
       String path = dataDirectory.relativize(file).toString();
       try {

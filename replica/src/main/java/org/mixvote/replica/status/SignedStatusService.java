@@ -3,6 +3,7 @@ package org.mixvote.replica.status;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.vertx.core.Vertx;
+import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
@@ -10,18 +11,22 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.mixvote.board.Board;
 import org.mixvote.client.status.ReplicaReport;
 import org.mixvote.client.status.SignedStatus;
+import org.mixvote.election.entry.Logged;
 import org.mixvote.election.json.Json;
 import org.mixvote.election.manifest.Manifest;
 import org.mixvote.election.participant.KeyFile;
 import org.mixvote.election.state.ElectionSnapshot;
+import org.mixvote.election.state.time.Cancellation;
 import org.mixvote.replica.peer.PeerQuorum;
 import org.mixvote.replica.peer.PeerReplicas;
 import org.mixvote.tlog.LogIdentity;
 import org.mixvote.tlog.ReplicaSignature;
+import org.mixvote.tlog.checkpoint.CertifiedCheckpoint;
 import org.mixvote.tlog.key.Signature;
 import org.mixvote.tlog.merkle.MerkleProofs;
 import org.mixvote.transport.BoundedExecutors;
@@ -42,7 +47,12 @@ public final class SignedStatusService implements AutoCloseable {
   private static final int MAXIMUM_REQUEST_COUNT = 4096;
   private static final int QUEUE_CAPACITY = 2048;
 
-  private record AgreedStatus(long logSize, String text, List<ReplicaSignature> signatures) {}
+  /** Only the final status has {@code outcomeReceipts}. */
+  private record AgreedStatus(
+      long logSize,
+      @Nullable String text,
+      @Nullable List<ReplicaSignature> signatures,
+      @Nullable List<String> outcomeReceipts) {}
 
   private final ExecutorService executor =
       BoundedExecutors.create("signed-status", 1, QUEUE_CAPACITY);
@@ -55,17 +65,21 @@ public final class SignedStatusService implements AutoCloseable {
   private final Supplier<ReplicaReport> reportSource;
   private final PeerReplicas peers;
   private final PeerQuorum quorum;
+  private final FinalStatusFile finalStatusFile;
   private final long timerId;
   private volatile CompressedDocument document;
 
   /** Confined to {@link #executor}. */
-  private @Nullable AgreedStatus agreedStatus;
+  private AgreedStatus agreedStatus = new AgreedStatus(0, null, null, null);
+
+  private boolean isFinalStatusStored;
 
   public SignedStatusService(
       Vertx vertx,
       Board board,
       Manifest manifest,
       KeyFile key,
+      Path dataDirectory,
       RecentSnapshots snapshots,
       Supplier<ReplicaReport> reportSource,
       PeerReplicas peers) {
@@ -78,6 +92,17 @@ public final class SignedStatusService implements AutoCloseable {
     this.reportSource = reportSource;
     this.peers = peers;
     quorum = peers.createQuorum();
+    finalStatusFile = new FinalStatusFile(dataDirectory, identity);
+    Optional<SignedStatus> stored = finalStatusFile.readStatus();
+    isFinalStatusStored = stored.isPresent();
+    stored.ifPresent(
+        signed ->
+            agreedStatus =
+                new AgreedStatus(
+                    Long.MAX_VALUE,
+                    signed.status(),
+                    signed.signatures(),
+                    signed.outcomeReceipts()));
     document = buildDocument();
     timerId = vertx.setPeriodic(/* initialDelay= */ 0, REFRESH_INTERVAL_MS, _ -> refreshDocument());
   }
@@ -113,7 +138,7 @@ public final class SignedStatusService implements AutoCloseable {
         board
             .getCertifiedCheckpoint()
             .flatMap(checkpoint -> snapshots.findSnapshot(checkpoint.getSize()))
-            .filter(candidate -> candidate.logSize() > getAgreedLogSize());
+            .filter(candidate -> candidate.logSize() > agreedStatus.logSize());
     if (snapshot.isEmpty()) {
       return CompletableFuture.completedFuture(null);
     }
@@ -127,15 +152,31 @@ public final class SignedStatusService implements AutoCloseable {
               List<ReplicaSignature> signatures = new ArrayList<>(peerSignatures);
               signatures.add(signMessage(message));
               if (signatures.size() >= identity.getWeakQuorumSize()
-                  && logSize > getAgreedLogSize()) {
-                agreedStatus = new AgreedStatus(logSize, text, ReplicaSignature.sort(signatures));
+                  && logSize > agreedStatus.logSize()) {
+                agreedStatus =
+                    new AgreedStatus(
+                        logSize,
+                        text,
+                        ReplicaSignature.sort(signatures),
+                        buildOutcomeReceipts(snapshot.get()));
               }
             },
             executor);
   }
 
-  private long getAgreedLogSize() {
-    return agreedStatus == null ? 0 : agreedStatus.logSize();
+  /** Proves the equal results that certify the tally, or the cancellation. */
+  private @Nullable List<String> buildOutcomeReceipts(ElectionSnapshot snapshot) {
+    if (snapshot.getOutcome().isEmpty()) {
+      return null;
+    }
+    CertifiedCheckpoint checkpoint = board.getCertifiedCheckpoint().orElseThrow();
+    return Stream.concat(
+            snapshot.schedule().cancellation().map(Cancellation::logIndex).stream(),
+            snapshot.count().results().stream()
+                .filter(result -> snapshot.getTally().equals(Optional.of(result.message().tally())))
+                .map(Logged::logIndex))
+        .map(index -> new String(board.buildReceipt(index, checkpoint).toText(identity), UTF_8))
+        .toList();
   }
 
   private CompletableFuture<ReplicaSignature> fetchSignature(
@@ -185,10 +226,15 @@ public final class SignedStatusService implements AutoCloseable {
     SignedStatus signed =
         new SignedStatus(
             SignedStatus.FORMAT_VERSION,
-            agreedStatus == null ? null : agreedStatus.text(),
-            agreedStatus == null ? null : agreedStatus.signatures(),
+            agreedStatus.text(),
+            agreedStatus.signatures(),
+            agreedStatus.outcomeReceipts(),
             report,
             signMessage(SignedStatus.encodeReportMessage(identity.logId(), report)));
+    // Written before it is served, so that a restart cannot withdraw a result.
+    if (signed.outcomeReceipts() != null && !isFinalStatusStored) {
+      isFinalStatusStored = finalStatusFile.tryWriteStatus(signed);
+    }
     return new CompressedDocument(
         Response.ofJson(Json.encode(signed)).withHeader("cache-control", "public, max-age=2"));
   }

@@ -5,24 +5,32 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Optional;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 import org.mixvote.board.state.DueEntries;
 import org.mixvote.board.state.Entry;
 import org.mixvote.election.entry.ElectionEntry;
+import org.mixvote.election.entry.Orders;
+import org.mixvote.election.entry.QuorumEntry;
 import org.mixvote.election.entry.RescheduleEntry;
 import org.mixvote.election.state.ElectionSnapshot;
 import org.mixvote.election.state.ElectionState;
+import org.mixvote.election.state.Phase;
 import org.mixvote.election.state.Speculation;
 import org.mixvote.election.state.time.Schedule;
 import org.mixvote.tlog.entry.Tick;
 
 /**
  * Puts a stored postponement before the tick that would close the polls, or open them before its
- * opening time. It reads the files of {@link PendingPostponements}, which starts only after the
- * board has begun to vote.
+ * opening time. Likewise it puts a stored cancellation or embargo before any block that could begin
+ * decryption. It reads the files of {@link PendingOrders}, which starts only after the board has
+ * begun to vote.
  */
-record DuePostponements(Path dataDirectory, ElectionState state) implements DueEntries {
+record DueOrders(Path dataDirectory, ElectionState state) implements DueEntries {
   @Override
   public boolean isDue(Entry entry, long earliestMillis, long latestMillis) {
+    if (Orders.stopsDecryption(entry.getBytes())) {
+      return isDecryptionDue(latestMillis) && outlasts(entry.getBytes(), earliestMillis);
+    }
     return RescheduleEntry.isReschedule(entry.getBytes())
         && ElectionEntry.fromEntry(entry.getBytes()) instanceof RescheduleEntry postponement
         && ((isCloseDue(latestMillis) && postponement.reschedule().closingTimeMs() > earliestMillis)
@@ -32,6 +40,16 @@ record DuePostponements(Path dataDirectory, ElectionState state) implements DueE
 
   @Override
   public Optional<Entry> findDueEntry(long timeMillis) {
+    if (isDecryptionDue(timeMillis)) {
+      return Stream.of(PendingOrders.CANCELLATION_FILE_NAME, PendingOrders.EMBARGO_FILE_NAME)
+          .flatMap(fileName -> readOrder(fileName).stream())
+          .filter(Orders::stopsDecryption)
+          .filter(
+              entry ->
+                  speculateNextTick().tryAppend(entry).isEmpty() && outlasts(entry, timeMillis))
+          .findFirst()
+          .map(Entry::of);
+    }
     if (isCloseDue(timeMillis)
         && speculateTick(timeMillis + 1).getSnapshot().schedule().hasClosed()) {
       return findPostponement(schedule -> schedule.closingTimeMs() > timeMillis);
@@ -47,8 +65,8 @@ record DuePostponements(Path dataDirectory, ElectionState state) implements DueE
    * Returns the next stored postponement, if it is valid and gives a schedule that {@code isLater}.
    */
   private Optional<Entry> findPostponement(Predicate<Schedule> isLater) {
-    Speculation speculation = speculateTick(state.getSnapshot().clock().timeMs() + 1);
-    return readNextPostponement()
+    Speculation speculation = speculateNextTick();
+    return readOrder(Integer.toString(state.getSnapshot().schedule().rescheduleCount()))
         .filter(RescheduleEntry::isReschedule)
         .filter(
             entry ->
@@ -73,19 +91,32 @@ record DuePostponements(Path dataDirectory, ElectionState state) implements DueE
         && timeMillis + 1 >= snapshot.schedule().openingTimeMs();
   }
 
+  /** While the cascade runs, any block may seal it. */
+  private boolean isDecryptionDue(long timeMillis) {
+    ElectionSnapshot snapshot = state.getSnapshot();
+    return snapshot.manifest().getRules().allowsCourtOrders()
+        && (snapshot.getPhase() == Phase.MIXING || snapshot.getPhase() == Phase.EMBARGOED)
+        && timeMillis + 1 >= snapshot.schedule().embargoTimeMs();
+  }
+
+  private static boolean outlasts(byte[] order, long timeMillis) {
+    return PendingOrders.getEndTimeMs((QuorumEntry) ElectionEntry.fromEntry(order)) > timeMillis;
+  }
+
+  private Speculation speculateNextTick() {
+    return speculateTick(state.getSnapshot().clock().timeMs() + 1);
+  }
+
   private Speculation speculateTick(long timeMillis) {
     Speculation speculation = state.beginSpeculation();
     var _ = speculation.tryAppend(new Tick(timeMillis).toEntry());
     return speculation;
   }
 
-  private Optional<byte[]> readNextPostponement() {
-    int sequenceNumber = state.getSnapshot().schedule().rescheduleCount();
+  private Optional<byte[]> readOrder(String fileName) {
     try {
       return Optional.of(
-          Files.readAllBytes(
-              PendingPostponements.getFile(
-                  PendingPostponements.getDirectory(dataDirectory), sequenceNumber)));
+          Files.readAllBytes(PendingOrders.getDirectory(dataDirectory).resolve(fileName)));
     } catch (IOException _) {
       return Optional.empty();
     }
