@@ -11,6 +11,9 @@ A model that did not write these changes read them against the design's rules. T
 | A mirror could attach any old report of an honest replica to a current status | Such a report is ignored | `status.test.ts`, failed before |
 | A lookup with `with_time=true` read up to 8,192 entries at f + 1 or more replicas, and a peer's batch has 256 lookups in one task | A binary search of the block headers | `StoredLogTest` checks the search; no time was measured |
 | The public page showed one replica's free text as "Technical detail", without its source | It names the replica | `screens/watching.ts` |
+| Replicas stored only postponements. If the embargo of a sealed election ended during an outage, the first tick released the shares before a signed cancellation or extension was logged | Both are stored, and are due in every block that could begin decryption: at the embargo's end, and throughout a cascade without one, since any verdict may seal. Only version 4, because an earlier release would refuse the backdated block | `DueOrdersTest`; storing alone, without the due rule, fails it |
+| A mirror that repeated a valid stale file kept its watchers from the result | After the closing time they ask the replicas every 10 to 20 minutes: about 1,100 polls a second for a million watchers (calculated) | `status.test.ts` |
+| The final status lived in memory, so a replica that restarted without f peers showed no result | `final-status.json`, written before it is served. It has the receipts of the Result entries outside the signed text, so peers still sign equal bytes | `CollectedAnswersTest`, `screens/results.ts` |
 
 ## Read, without a finding
 
@@ -23,12 +26,9 @@ A model that did not write these changes read them against the design's rules. T
 
 ## Open
 
-- **Replicas store only postponements during an outage.** If the embargo of a sealed election ends meanwhile, the first tick releases the shares before a signed
-  cancellation or extension can be logged. The officials' guide says so.
 - **Refusals in the outcomes file are unsigned.** A dishonest submitter can log a revocation and report `already_voted`. The voter's sign-in shows the truth.
 - **`init --from` trusts the web host for `addresses.json`,** because that file drops the operators' signatures. The host can misdirect a node or move its listeners,
   but not impersonate a peer. Signed addresses name no election or date, so an outdated identity file still verifies.
-- **A mirror that repeats a valid stale file keeps its watchers from the result.** They see it marked as outdated, and never ask a replica.
 - A postponement also moves an embargo that a court has imposed for a fixed time, as documented.
 
 Not reviewed: the shuffle proof, leases, admission under overload, the participation list and the simulator. No fault was injected into real processes.

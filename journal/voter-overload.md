@@ -87,6 +87,11 @@ Seven replicas in network namespaces shared 6 cores, at 100 voters a second with
 
 With cold replicas and a median cast of 270 ms, the page sent 0.56 hedges for each cast. Its allowance of 250 ms leaves little room above a board with 40 ms round trips.
 
+**A slow replica kept its voters.** A status poll is not hedged, so one answer of 1 s made that replica the page's favourite and also counted as a slow board, which turned hedging off.
+Counting slow replicas before giving up hedging would have added two handshakes for each voter on a board that is slow everywhere. Instead the next lookup or cast leaves a replica that took 500 ms, which adds no request.
+In simulated time (`requests.test.ts`), the cast beside two replicas of 0.5, 1.5 or 3.9 s takes the healthy 200 ms.
+Two replicas that fall *silent* after the sign-in still cost 1 in 21 of the voters then in progress two hedge delays, about 1.5 s at 40 ms (calculated).
+
 ## The generator
 
 Its TLS client uses trivial private keys, so it does no public-key operation. At 1,100 voters a second, before the replica refused any, it used 1.0 to 1.2 cores; the earlier one needed 13 ms for a voter of the old page.

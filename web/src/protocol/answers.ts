@@ -1,10 +1,11 @@
 /** Embeds all answers in one point. An answer is BLANK, or the choice's index plus 1. */
 import { requireCheck } from "./encoding";
 import { type Point, POINT_BYTE_COUNT, tryDecodePoint } from "./group";
-import type { Election, Question } from "./manifest";
+import type { Question } from "./manifest";
+import type { ElectionRules } from "./rules";
 
 /** The part of an election that determines which plaintexts are valid. */
-export type AnswerFormat = Pick<Election, "rules"> & { manifest: { questions: Question[] } };
+export type AnswerFormat = { rules: ElectionRules; manifest: { questions: Question[] } };
 
 export const BLANK = 0;
 const PREFIX = [2, 1];

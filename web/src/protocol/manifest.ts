@@ -1,5 +1,6 @@
 import { computeHash, decodeUtf8, equalBytes, hex, requireCheck } from "./encoding";
-import { deriveRules, type ElectionRules, type RuleSource } from "./rules";
+
+const LATEST_FORMAT_VERSION = 4;
 
 /** Plain text by language tag. */
 export type LocalizedText = Record<string, string>;
@@ -17,7 +18,8 @@ export interface Identity {
 }
 
 /** The keys of manifest.json that a voter's client reads. */
-export interface Manifest extends RuleSource {
+export interface Manifest {
+  format_version: number;
   nonce: string;
   rehearsal: boolean;
   title: LocalizedText;
@@ -36,7 +38,6 @@ export interface Manifest extends RuleSource {
 export interface Election {
   id: Uint8Array;
   manifest: Manifest;
-  rules: ElectionRules;
   replicaKeys: Uint8Array[];
   /** 2f + 1 */
   quorumSize: number;
@@ -57,11 +58,15 @@ export function requirePinnedId(manifestBytes: Uint8Array, pinnedId: Uint8Array)
 export function decodeElection(manifestBytes: Uint8Array, pinnedId: Uint8Array): Election {
   requirePinnedId(manifestBytes, pinnedId);
   const manifest = JSON.parse(decodeUtf8(manifestBytes)) as Manifest;
+  requireCheck(
+    manifest.format_version <= LATEST_FORMAT_VERSION,
+    "manifest.version",
+    `format_version is ${manifest.format_version}, expected at most ${LATEST_FORMAT_VERSION}`,
+  );
   const faultCount = Math.floor((manifest.replicas.length - 1) / 3);
   return {
     id: pinnedId,
     manifest,
-    rules: deriveRules(manifest, faultCount),
     replicaKeys: manifest.replicas.map((replica) => hex.decode(replica.signing_key)),
     quorumSize: 2 * faultCount + 1,
     weakQuorumSize: faultCount + 1,

@@ -14,6 +14,7 @@ import {
   type Election as PinnedElection,
   requirePinnedId,
 } from "../protocol/manifest";
+import { deriveRules, type ElectionRules } from "../protocol/rules";
 import { type Manifest, parseManifest } from "./manifest-schema";
 import { tryDecompressPoint } from "./math/points";
 import { isSignedBy } from "./signatures";
@@ -44,11 +45,12 @@ export interface Committee {
 
 export interface Election extends PinnedElection {
   manifest: Manifest;
+  rules: ElectionRules;
   committees: Record<Role, Committee>;
 }
 
 /** Tells whether trustees commit to their permutations, and post keep lists. */
-export function hasCommitments({ rules }: PinnedElection): boolean {
+export function hasCommitments({ rules }: Pick<Election, "rules">): boolean {
   return rules.shuffle.proof === "terelius-wikstrom";
 }
 
@@ -168,7 +170,8 @@ export function verifyManifest(bytes: Uint8Array, pinnedId: Uint8Array): Electio
     tryParseEpochNanoseconds(opening_time)! < tryParseEpochNanoseconds(closing_time)!,
     `opening_time ${opening_time} is not before closing_time ${closing_time}`,
   );
-  const election = decodeElection(bytes, pinnedId);
+  const pinned = decodeElection(bytes, pinnedId);
+  const election = { ...pinned, rules: deriveRules(manifest, pinned.weakQuorumSize - 1) };
   const { keyDeadline, minimumTickGapMs, embargoTime } = election.rules;
   const embargoLimit = manifest.rehearsal ? opening_time : closing_time;
   requireContent(

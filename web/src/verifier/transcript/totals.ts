@@ -1,5 +1,5 @@
 /** Counts plaintexts, and compares totals. */
-import type { Election } from "../../protocol/manifest";
+import type { Election } from "../election";
 import { readSegments, type RecordList } from "../board/records";
 import type { Totals } from "../state/trustee-entry";
 import { mapConcurrently } from "../threads/pipeline";

@@ -62,7 +62,8 @@ public final class PendingOrders implements AutoCloseable {
 
   /** By file name, the order with the latest time. Sequence numbers come first, in their order. */
   private final NavigableMap<String, QuorumEntry> entries =
-      new TreeMap<>(Comparator.comparing(String::length).thenComparing(Comparator.naturalOrder()));
+      new TreeMap<>(
+          Comparator.comparingInt(String::length).thenComparing(Comparator.naturalOrder()));
 
   /** The content of each file that this process has written. */
   private final Map<Path, Hash> storedContents = new HashMap<>();
