@@ -24,6 +24,7 @@ import org.mixvote.trustee.checkpoint.CheckpointGuard;
 import org.mixvote.trustee.duty.AggregateShareDuty;
 import org.mixvote.trustee.duty.BlobRecoveryDuty;
 import org.mixvote.trustee.duty.CeremonyDuty;
+import org.mixvote.trustee.duty.ConnectionDuty;
 import org.mixvote.trustee.duty.DecryptionDuty;
 import org.mixvote.trustee.duty.DutyContext;
 import org.mixvote.trustee.duty.EarlyReleaseDuty;
@@ -216,6 +217,7 @@ public final class Trustee implements AutoCloseable {
     scheduler.startDuty("ceremony", AWAITED, new CeremonyDuty(context));
     scheduler.startDuty("precomputation", OWN_STEP, precomputation);
     scheduler.startDuty("preparation", PREPARATION, new PreparationDuty(context));
+    scheduler.startDuty("connections", PREPARATION, new ConnectionDuty(board::isBlobStored));
     scheduler.startDuty("verification", VERIFICATION, verification);
     scheduler.startDuty("reception", VERIFICATION, new ReceptionDuty(context, board));
     scheduler.startDuty(

@@ -38,7 +38,12 @@ public final class Rows {
 
   /** Compiles every vector kernel now, and tells whether all of them are in use. */
   public static boolean warmUp() {
-    Kernels.ALL.forEach(TieredKernel::startWarmUp);
+    // Two at a time: a kernel runs boxed code for as long as it waits for the compiler.
+    Kernels.ALL.getFirst().startWarmUp();
+    for (int index = 1; index < Kernels.ALL.size(); index++) {
+      Kernels.ALL.get(index).startWarmUp();
+      Kernels.ALL.get(index - 1).awaitWarmUp();
+    }
     return Kernels.ALL.stream().allMatch(TieredKernel::awaitWarmUp);
   }
 
