@@ -660,6 +660,7 @@ components:
         voting: {type: boolean}
         duplicate_key: {type: boolean}
         lacks_blobs: {type: boolean}
+        link_rate_mbps: {type: integer}
     Margin:
       type: object
       required: [threshold, role, available_count, required_count, member_count]

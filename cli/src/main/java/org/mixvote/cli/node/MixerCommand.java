@@ -92,10 +92,18 @@ public final class MixerCommand {
                 + " shuffles last and relays nothing.")
     @Nullable Integer linkRateMbps;
 
+    @Option(
+        names = "--measure-link",
+        description = "Measure the link even with a small roll, for a dress rehearsal's report.")
+    boolean alwaysMeasuresLink;
+
     @Override
     public Integer call() throws IOException {
       if (linkRateMbps != null) {
         UsageException.requireRange("--link-mbps", linkRateMbps, 1, MAXIMUM_LINK_RATE_MBPS);
+        if (alwaysMeasuresLink) {
+          throw new UsageException("--link-mbps and --measure-link exclude each other");
+        }
       }
       server.configureProcess();
       NodeSettings settings = node.resolveSettings(node.collectFiles());
@@ -111,7 +119,8 @@ public final class MixerCommand {
                       addresses,
                       key,
                       settings.dataDirectory(),
-                      linkRateMbps == null ? OptionalInt.empty() : OptionalInt.of(linkRateMbps)),
+                      linkRateMbps == null ? OptionalInt.empty() : OptionalInt.of(linkRateMbps),
+                      alwaysMeasuresLink),
                   parent.decorator)) {
         signals.awaitSignal(mixer.getTermination());
       }

@@ -30,6 +30,7 @@ public record Health(String release, List<NodeHealth> nodes, List<Margin> margin
    * @param voting for a replica, whether it counts towards the answering replica's quorum
    * @param duplicateKey whether two processes use its key
    * @param lacksBlobs for a replica, whether it has yet to copy logged blobs after its start
+   * @param linkRateMbps for a mixer, the rate of its link's slower direction, if it knows one
    */
   public record NodeHealth(
       Node node,
@@ -40,7 +41,8 @@ public record Health(String release, List<NodeHealth> nodes, List<Margin> margin
       boolean missedCeremony,
       @Nullable Boolean voting,
       @Nullable Boolean duplicateKey,
-      @Nullable Boolean lacksBlobs) {}
+      @Nullable Boolean lacksBlobs,
+      @Nullable Integer linkRateMbps) {}
 
   /** A step that needs a minimum number of mixers or replicas. */
   public enum Threshold {

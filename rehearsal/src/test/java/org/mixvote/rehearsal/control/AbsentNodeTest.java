@@ -51,7 +51,16 @@ class AbsentNodeTest {
   private static boolean isAbsent(Health.State state, boolean missedCeremony) {
     Health.NodeHealth node =
         new Health.NodeHealth(
-            ElectionStatus.Node.of(MIXER), state, 0, null, null, missedCeremony, null, null, null);
+            ElectionStatus.Node.of(MIXER),
+            state,
+            0,
+            null,
+            null,
+            missedCeremony,
+            null,
+            null,
+            null,
+            null);
     return PrecomputationCheck.isAbsentNode(MIXER, new Health("", List.of(node), List.of()));
   }
 }

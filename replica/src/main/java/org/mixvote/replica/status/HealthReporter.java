@@ -60,7 +60,8 @@ record HealthReporter(
         trustee.isMixer() ? null : isVoting(trustee),
         duplicatedTrustees.contains(trustee)
             || findPeer(trustee).filter(BoardStatus.PeerStatus::hasDuplicateKey).isPresent(),
-        trustee.isMixer() ? null : lacksBlobs(trustee));
+        trustee.isMixer() ? null : lacksBlobs(trustee),
+        report.map(NodeReport::linkRateMbps).orElse(null));
   }
 
   private List<Margin> listMargins() {

@@ -147,7 +147,8 @@ class ForecasterTest {
   private Health.NodeHealth describeNode(TrusteeId trustee) {
     Health.State state =
         failedTrustees.contains(trustee) ? Health.State.UNREACHABLE : Health.State.READY;
-    return new Health.NodeHealth(Node.of(trustee), state, 0, null, null, false, null, null, null);
+    return new Health.NodeHealth(
+        Node.of(trustee), state, 0, null, null, false, null, null, null, null);
   }
 
   private static List<byte[]> createClosedLog() {

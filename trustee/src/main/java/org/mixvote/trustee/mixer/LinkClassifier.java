@@ -51,9 +51,14 @@ final class LinkClassifier implements AutoCloseable {
     return hasAllowance && rateMbps.orElse(Integer.MAX_VALUE) < LinkProbe.SLOW_RATE_MBPS;
   }
 
+  synchronized Optional<Integer> findRateMbps() {
+    return rateMbps.stream().boxed().findFirst();
+  }
+
   synchronized void startMeasuring(Vertx vertx, Supplier<Optional<ElectionSnapshot>> snapshots) {
     Manifest manifest = configuration.manifest();
-    if (hasAllowance && rateMbps.isEmpty() && manifest.getRollSize() >= MINIMUM_PROBED_ROLL_SIZE) {
+    boolean needsRate = hasAllowance && manifest.getRollSize() >= MINIMUM_PROBED_ROLL_SIZE;
+    if (rateMbps.isEmpty() && (needsRate || configuration.alwaysMeasuresLink())) {
       thread =
           Thread.ofPlatform().name("link-probe").daemon().start(() -> runProbes(vertx, snapshots));
     }

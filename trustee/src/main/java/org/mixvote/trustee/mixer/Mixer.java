@@ -4,6 +4,7 @@ import io.vertx.core.Vertx;
 import java.io.IOException;
 import java.time.Clock;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import org.mixvote.client.board.LogFollower;
 import org.mixvote.common.VerificationException;
@@ -32,7 +33,13 @@ public final class Mixer implements AutoCloseable {
   private final ResourceStack resources;
   private final CompletableFuture<Void> closing = new CompletableFuture<>();
 
-  private record ListenerMetrics(HttpListener listener) implements AdminExtension {
+  private record NetworkReport(HttpListener listener, LinkClassifier link)
+      implements AdminExtension {
+    @Override
+    public Optional<Integer> findLinkRateMbps() {
+      return link.findRateMbps();
+    }
+
     @Override
     public void collectMetrics(MetricSet metrics) {
       String help = "Connections that the node listener refused or evicted.";
@@ -121,7 +128,7 @@ public final class Mixer implements AutoCloseable {
               configuration.getNodeAddress(),
               router);
       monitor.startMonitoring(
-          trustee, configuration.dataDirectory(), new ListenerMetrics(listener));
+          trustee, configuration.dataDirectory(), new NetworkReport(listener, link));
       link.startMeasuring(vertx, trustee::findNewestSnapshot);
       resources.addResource(link);
       follower

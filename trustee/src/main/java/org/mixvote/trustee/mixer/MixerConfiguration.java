@@ -14,16 +14,24 @@ import org.mixvote.election.participant.Role;
  *
  * @param dataDirectory created if absent
  * @param linkRateMbps the rate of the link's slower direction, or empty if the mixer measures it
+ * @param alwaysMeasuresLink whether it does so even if the roll is too small for the rate to matter
  */
 public record MixerConfiguration(
     Manifest manifest,
     AddressSource addresses,
     KeyFile key,
     Path dataDirectory,
-    OptionalInt linkRateMbps) {
+    OptionalInt linkRateMbps,
+    boolean alwaysMeasuresLink) {
   public MixerConfiguration(
       Manifest manifest, AddressSource addresses, KeyFile key, Path dataDirectory) {
-    this(manifest, addresses, key, dataDirectory, OptionalInt.empty());
+    this(
+        manifest,
+        addresses,
+        key,
+        dataDirectory,
+        OptionalInt.empty(),
+        /* alwaysMeasuresLink= */ false);
   }
 
   public MixerConfiguration {

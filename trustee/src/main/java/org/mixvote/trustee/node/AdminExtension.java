@@ -35,6 +35,11 @@ public interface AdminExtension {
     return false;
   }
 
+  /** Returns the measured or configured rate of the slower direction of a mixer's link. */
+  default Optional<Integer> findLinkRateMbps() {
+    return Optional.empty();
+  }
+
   /** Returns whether the node would wait for {@code mixer} while it is absent. */
   default boolean canExtendWait(TrusteeId mixer) {
     return false;

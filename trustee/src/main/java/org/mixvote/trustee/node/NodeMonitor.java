@@ -183,7 +183,8 @@ public final class NodeMonitor implements AutoCloseable {
         extension.lacksBlobs(),
         alarm,
         clock.millis(),
-        requesterRunsTwice);
+        requesterRunsTwice,
+        extension.findLinkRateMbps().orElse(null));
   }
 
   private Observation recordOwnReport(NodeReport report) {

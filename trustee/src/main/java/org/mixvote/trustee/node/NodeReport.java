@@ -12,6 +12,7 @@ import org.mixvote.common.MalformedDataException;
  * @param alarm the name of the check that has stopped its trustee
  * @param timeMs the time of its own clock
  * @param requesterRunsTwice whether two processes with the requester's key have probed this node
+ * @param linkRateMbps see {@link AdminExtension#findLinkRateMbps}
  */
 public record NodeReport(
     String release,
@@ -19,7 +20,8 @@ public record NodeReport(
     @Nullable Boolean lacksBlobs,
     @Nullable String alarm,
     long timeMs,
-    @Nullable Boolean requesterRunsTwice) {
+    @Nullable Boolean requesterRunsTwice,
+    @Nullable Integer linkRateMbps) {
   static final String PATH = "/health";
   static final String START_NONCE_PARAMETER = "start_nonce";
   static final String LAST_REPLY_PARAMETER = "last_reply_ms";

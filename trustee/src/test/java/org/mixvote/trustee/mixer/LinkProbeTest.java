@@ -116,7 +116,12 @@ class LinkProbeTest {
     try (LinkClassifier link =
         new LinkClassifier(
             new MixerConfiguration(
-                election.getManifest(), addresses, election.getKey(SELF), Path.of(""), rateMbps))) {
+                election.getManifest(),
+                addresses,
+                election.getKey(SELF),
+                Path.of(""),
+                rateMbps,
+                false))) {
       return link.isSlow();
     }
   }
