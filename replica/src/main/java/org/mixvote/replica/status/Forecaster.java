@@ -96,24 +96,33 @@ final class Forecaster {
       } else if (status == CascadeStatus.READY) {
         queueMs += computeTurnMs(mixer);
       } else if (status == CascadeStatus.ABSENT) {
-        absenceMs = Math.max(absenceMs, (double) remainingWaitMs.apply(mixer).orElse(0));
+        absenceMs = Math.max(absenceMs, predictAbsenceMs(mixer));
       }
     }
     double stepCount = REVIEW_STEP_COUNT + (isMixerMissing ? countRemainingReplicaSteps() : 0);
     return Math.max(queueMs, absenceMs) + stepCount * durations.regularMs();
   }
 
-  /** A holder that is far too late is expected to take as long again, up to its deadline. */
+  /**
+   * A holder that has failed or is far too late is expected to take as long again, up to its
+   * deadline.
+   */
   private double predictLeaseMs(Lease lease) {
     double expectedMs = durations.getDurationMs(cascade, lease.holder());
     long elapsedMs = timeMs - lease.startTimeMs();
     long waitMs = remainingWaitMs.apply(lease.holder()).orElse(0);
     if (!isWorking(lease.holder())) {
-      return waitMs;
+      return Math.min(Math.max(lease.durationMs() - elapsedMs, elapsedMs), waitMs);
     }
     return elapsedMs > StepDurations.OUTLIER_FACTOR * expectedMs
         ? Math.min(elapsedMs, waitMs)
         : Math.max(0, expectedMs - elapsedMs);
+  }
+
+  /** The last heartbeats of a failed mixer lapse during its grace, so they predict no extension. */
+  private double predictAbsenceMs(TrusteeId mixer) {
+    long graceMs = cascade.getRemainingGraceMs(mixer);
+    return graceMs > 0 ? graceMs : remainingWaitMs.apply(mixer).orElse(0);
   }
 
   private long computeTurnMs(TrusteeId mixer) {

@@ -72,7 +72,7 @@ class ForecasterTest {
   }
 
   @Test
-  void failedHolderAddsItsWaitAndTheReplicasShuffles() {
+  void failedHolderAddsItsTurnAndTheReplicasShuffles() {
     startCascade();
     long resultTimeMs = predictResultTimeMs();
     TrusteeId holder = driver.getLease().holder();
@@ -80,9 +80,22 @@ class ForecasterTest {
 
     int replicaStepCount = ELECTION.getManifest().getCommittee(Role.REPLICA).shuffleFloor();
     assertThat(predictResultTimeMs())
-        .isEqualTo(resultTimeMs + WAIT_MS + (replicaStepCount - 1) * STEP_MS);
+        .isEqualTo(
+            resultTimeMs + driver.getLease().durationMs() + (replicaStepCount - 1) * STEP_MS);
     assertThat(buildForecast(true).deadlines())
         .containsExactly(new Forecast.Deadline(Node.of(holder), getTimeMs() + WAIT_MS));
+  }
+
+  @Test
+  void failedAbsentMixerIsExpectedToCostItsGraceUntilThatHasPassed() {
+    failedTrustees.add(MIXERS.getLast());
+    driver.completeSteps(MIXERS.subList(0, MIXERS.size() - 1));
+    long graceMs = ELECTION.getManifest().getTimeouts().graceMs();
+    long resultTimeMs = predictResultTimeMs();
+    assertThat(resultTimeMs - closeTimeMs).isBetween(graceMs, graceMs + STEP_MS);
+
+    driver.advanceUptime(graceMs);
+    assertThat(predictResultTimeMs()).isEqualTo(resultTimeMs + WAIT_MS);
   }
 
   @Test
