@@ -18,6 +18,7 @@ import org.mixvote.client.voting.ManifestFetcher;
 import org.mixvote.client.voting.VoterClient;
 import org.mixvote.common.DurableFiles;
 import org.mixvote.common.Hash;
+import org.mixvote.common.UrlAuthority;
 import org.mixvote.common.VerificationException;
 import org.mixvote.election.json.DocumentFiles;
 import org.mixvote.election.manifest.Manifest;
@@ -81,7 +82,7 @@ public final class BoardOptions {
   public static URI parseUrl(String text) {
     try {
       URI url = new URI(text.strip());
-      if (url.getHost() != null && String.valueOf(url.getScheme()).matches("https?")) {
+      if (UrlAuthority.find(url).isPresent() && String.valueOf(url.getScheme()).matches("https?")) {
         return url;
       }
     } catch (URISyntaxException _) {

@@ -39,6 +39,7 @@ import org.mixvote.cli.voter.ReceiptCommand;
 import org.mixvote.cli.voter.VoteCommand;
 import org.mixvote.common.Hash;
 import org.mixvote.common.MalformedDataException;
+import org.mixvote.transport.resolution.SystemResolver;
 import org.mixvote.trustee.node.Release;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
@@ -84,6 +85,7 @@ public final class Main {
     // For libraries: this project's own code never reads these defaults.
     Locale.setDefault(Locale.ROOT);
     TimeZone.setDefault(TimeZone.getTimeZone(ZoneOffset.UTC));
+    SystemResolver.configureProcess();
     if (arguments.length > 0 && CLIENT_COMMANDS.contains(arguments[0])) {
       ClientPreloader.startPreloading();
     }

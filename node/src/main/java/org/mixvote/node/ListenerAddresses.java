@@ -11,6 +11,7 @@ import org.mixvote.election.participant.AddressBook;
 import org.mixvote.election.participant.MixerAddresses;
 import org.mixvote.election.participant.ReplicaAddresses;
 import org.mixvote.election.participant.TrusteeId;
+import org.mixvote.transport.resolution.SystemResolver;
 
 /** Checks where a node's listeners would bind. {@code run} and preflight share it. */
 public record ListenerAddresses(
@@ -60,7 +61,7 @@ public record ListenerAddresses(
 
   private static Optional<InetAddress> resolveHost(String host) {
     try {
-      return Optional.of(InetAddress.getAllByName(host)[0]);
+      return Optional.of(SystemResolver.resolveListenerHost(host));
     } catch (UnknownHostException _) {
       return Optional.empty();
     }

@@ -29,6 +29,7 @@ import javax.net.ssl.CertPathTrustManagerParameters;
 import javax.net.ssl.TrustManagerFactory;
 import javax.net.ssl.X509TrustManager;
 import javax.security.auth.x500.X500Principal;
+import org.mixvote.common.UrlAuthority;
 
 /** Judges a certificate chain as a client of {@code publicUrl} does. */
 public record CertificateValidator(
@@ -64,7 +65,7 @@ public record CertificateValidator(
       defects.put(Defect.VALIDITY, "it is valid only from %s to %s".formatted(notBefore, notAfter));
       time = time.isBefore(notBefore) ? notBefore : notAfter;
     }
-    String host = publicUrl.get().getHost();
+    String host = UrlAuthority.ofHttpUrl(publicUrl.get()).host();
     if (!namesHost(server, host)) {
       defects.put(Defect.HOST_NAME, "its subject alternative names do not include " + host);
     }

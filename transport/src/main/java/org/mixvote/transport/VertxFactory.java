@@ -4,6 +4,7 @@ import io.vertx.core.Vertx;
 import io.vertx.core.VertxOptions;
 import io.vertx.core.file.FileSystemOptions;
 import java.util.concurrent.TimeUnit;
+import org.mixvote.transport.resolution.SystemResolver;
 
 /** Creates Vert.x instances that start quickly and use few threads. */
 public final class VertxFactory {
@@ -14,6 +15,7 @@ public final class VertxFactory {
     // A TLS 1.2 client could otherwise repeat handshakes outside the listener's handshake queue.
     // The JDK has no setting for one engine, and reads this one before its first server handshake.
     System.setProperty("jdk.tls.rejectClientInitiatedRenegotiation", "true");
+    SystemResolver.configureProcess();
   }
 
   private VertxFactory() {}

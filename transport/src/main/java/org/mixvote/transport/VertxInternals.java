@@ -27,6 +27,7 @@ import io.vertx.core.net.NetSocket;
 import io.vertx.core.net.TcpConfig;
 import io.vertx.core.net.impl.ConnectionBase;
 import io.vertx.core.transport.Transport;
+import java.io.IOException;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import jdk.net.ExtendedSocketOptions;
@@ -95,7 +96,21 @@ public final class VertxInternals {
 
   /** Makes {@link Vertx#close} wait for {@code task}. */
   public static void delayClose(Vertx vertx, CompletableFuture<Void> task) {
-    Closeable hook = Future.fromCompletionStage(task).otherwiseEmpty()::onComplete;
+    addCloseHook(vertx, task, Future.fromCompletionStage(task).otherwiseEmpty()::onComplete);
+  }
+
+  /** Makes {@link Vertx#close} fail {@code task} while the event loops can still report that. */
+  public static void failOnClose(Vertx vertx, CompletableFuture<?> task) {
+    addCloseHook(
+        vertx,
+        task,
+        completion -> {
+          task.completeExceptionally(new IOException("the client is closed"));
+          completion.succeed();
+        });
+  }
+
+  private static void addCloseHook(Vertx vertx, CompletableFuture<?> task, Closeable hook) {
     CloseFuture vertxClosing = ((VertxInternal) vertx).closeFuture();
     vertxClosing.add(hook);
     var _ = task.handle((_, _) -> vertxClosing.remove(hook));

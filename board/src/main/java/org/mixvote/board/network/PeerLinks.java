@@ -1,5 +1,6 @@
 package org.mixvote.board.network;
 
+import io.vertx.core.Context;
 import io.vertx.core.Vertx;
 import io.vertx.core.buffer.Buffer;
 import io.vertx.core.net.JdkSSLEngineOptions;
@@ -18,6 +19,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
 import java.util.function.IntFunction;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import org.mixvote.board.environment.ReplicaSettings;
 import org.mixvote.board.environment.TokenBucket;
 import org.mixvote.board.message.Message;
@@ -31,6 +33,8 @@ import org.mixvote.transport.admission.AdmittingServerChannel;
 import org.mixvote.transport.admission.ConnectionTable;
 import org.mixvote.transport.admission.DescriptorBudget;
 import org.mixvote.transport.admission.TrustedProxies;
+import org.mixvote.transport.resolution.AddressSelector;
+import org.mixvote.transport.resolution.SystemResolver;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -101,7 +105,10 @@ public final class PeerLinks implements AutoCloseable {
               .createNetServer(serverOptions)
               .connectHandler(this::acceptSocket)
               .exceptionHandler(failure -> LOGGER.debug("A consensus handshake failed", failure))
-              .listen(listenAddress.getPort(), listenAddress.getHostString())
+              .listen(
+                  listenAddress.getPort(),
+                  SystemResolver.resolveListenerHost(listenAddress.getHostString())
+                      .getHostAddress())
               .toCompletionStage()
               .toCompletableFuture());
     } catch (IOException exception) {
@@ -117,7 +124,7 @@ public final class PeerLinks implements AutoCloseable {
               new NetClientOptions().setConnectTimeout(CONNECT_TIMEOUT_MILLIS),
               settings.identity().getReplicaKey(peerIndex));
       setIdleTimeout(clientOptions);
-      new Dialer(peerIndex, peerAddresses, vertx.createNetClient(clientOptions)).connect();
+      new Dialer(peerIndex, peerAddresses, vertx.createNetClient(clientOptions)).start();
     }
   }
 
@@ -252,6 +259,8 @@ public final class PeerLinks implements AutoCloseable {
     private final int peerIndex;
     private final IntFunction<InetSocketAddress> peerAddresses;
     private final NetClient client;
+    private final Context context = vertx.getOrCreateContext();
+    private @Nullable AddressSelector selector;
     private long redialDelayMillis = INITIAL_REDIAL_DELAY_MILLIS;
 
     Dialer(int peerIndex, IntFunction<InetSocketAddress> peerAddresses, NetClient client) {
@@ -260,10 +269,17 @@ public final class PeerLinks implements AutoCloseable {
       this.client = client;
     }
 
-    void connect() {
+    void start() {
+      context.runOnContext(_ -> connect());
+    }
+
+    private void connect() {
       InetSocketAddress address = peerAddresses.apply(peerIndex);
-      client
-          .connect(address.getPort(), address.getHostString())
+      selector =
+          AddressSelector.reuseOrCreate(
+              selector, context, address.getHostString(), address.getPort());
+      selector
+          .openConnection(client::connect)
           .onSuccess(
               socket -> attachSocket(peerIndex, socket, () -> scheduleRedial(advanceBackoff())))
           .onFailure(

@@ -9,6 +9,7 @@ import java.net.URI;
 import java.net.URISyntaxException;
 import org.jspecify.annotations.Nullable;
 import org.mixvote.common.MalformedDataException;
+import org.mixvote.common.UrlAuthority;
 
 /** An unresolved TCP endpoint, written {@code host:port} or {@code [IPv6]:port}. */
 public record Address(String host, int port) {
@@ -23,11 +24,10 @@ public record Address(String host, int port) {
   public static Address parse(String text) {
     String error = "address is '" + text + "', expected host:port or [IPv6]:port";
     try {
-      URI uri = new URI("tcp://" + text).parseServerAuthority();
-      if (!text.equals(uri.getHost() + ":" + uri.getPort())) {
-        throw new MalformedDataException(error);
-      }
-      return new Address(uri.getHost().replaceAll("[\\[\\]]", ""), uri.getPort());
+      return UrlAuthority.find(new URI("tcp://" + text))
+          .filter(authority -> text.equals(authority.host() + ":" + authority.port()))
+          .map(authority -> new Address(authority.getBareHost(), authority.port()))
+          .orElseThrow(() -> new MalformedDataException(error));
     } catch (URISyntaxException exception) {
       throw new MalformedDataException(error, exception);
     }

@@ -3,6 +3,7 @@ package org.mixvote.election.participant;
 import java.net.URI;
 import org.jspecify.annotations.Nullable;
 import org.mixvote.common.MalformedDataException;
+import org.mixvote.common.UrlAuthority;
 
 /**
  * The endpoints of one replica.
@@ -32,7 +33,7 @@ public record ReplicaAddresses(
 
   public ReplicaAddresses {
     boolean isHttp = "http".equals(publicUrl.getScheme()) || "https".equals(publicUrl.getScheme());
-    if (!isHttp || publicUrl.getHost() == null) {
+    if (!isHttp || UrlAuthority.find(publicUrl).isEmpty()) {
       throw new MalformedDataException(
           "public_url is '" + publicUrl + "', expected an http or https URL with a host");
     }

@@ -3,7 +3,6 @@ package org.mixvote.node.preflight;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
-import java.net.NetworkInterface;
 import java.net.ServerSocket;
 import java.net.SocketException;
 import java.time.Duration;
@@ -19,6 +18,7 @@ import org.mixvote.election.participant.AddressBook;
 import org.mixvote.election.participant.TrusteeId;
 import org.mixvote.node.ListenerAddresses;
 import org.mixvote.node.preflight.Finding.Verdict;
+import org.mixvote.transport.resolution.SystemResolver;
 
 /** Checks a node's own addresses, ports and certificate. */
 final class ListenerChecks {
@@ -42,7 +42,7 @@ final class ListenerChecks {
     for (Address listener : addresses.getListeners(self)) {
       InetAddress host = own.resolver().apply(listener.host()).orElse(null);
       if (host == null
-          || !isLocalAddress(host)
+          || !SystemResolver.isLocalAddress(host)
           || !resolvedListeners.add(listener.toListener(host.getHostAddress()))) {
         return new Finding(
             "listeners",
@@ -67,7 +67,9 @@ final class ListenerChecks {
     boolean hasFailed = false;
     for (Address listener : listeners) {
       try (ServerSocket socket = new ServerSocket()) {
-        socket.bind(new InetSocketAddress(listener.host(), listener.port()));
+        socket.bind(
+            new InetSocketAddress(
+                SystemResolver.resolveListenerHost(listener.host()), listener.port()));
       } catch (IOException failure) {
         failures.add("cannot bind " + listener + ": " + Finding.describeFailure(failure));
         hasFailed |= listener.port() >= FIRST_UNPRIVILEGED_PORT;
@@ -114,11 +116,5 @@ final class ListenerChecks {
         Verdict.of(false, own.addresses().findAdminAddress(own.self()).isEmpty()),
         detail,
         "add an admin address on loopback, for metrics, health checks and backups while running");
-  }
-
-  private static boolean isLocalAddress(InetAddress address) throws SocketException {
-    return address.isAnyLocalAddress()
-        || address.isLoopbackAddress()
-        || NetworkInterface.getByInetAddress(address) != null;
   }
 }

@@ -1,8 +1,11 @@
 package org.mixvote.node.preflight;
 
+import io.vertx.core.Context;
+import io.vertx.core.Promise;
 import io.vertx.core.Vertx;
 import io.vertx.core.net.NetClient;
 import io.vertx.core.net.NetClientOptions;
+import io.vertx.core.net.NetSocket;
 import java.net.URI;
 import java.time.Clock;
 import java.time.Duration;
@@ -29,6 +32,7 @@ import org.mixvote.node.preflight.Finding.Verdict;
 import org.mixvote.transport.NodeTls;
 import org.mixvote.transport.VertxFactory;
 import org.mixvote.transport.http.HttpEndpoint;
+import org.mixvote.transport.resolution.AddressSelector;
 import org.mixvote.trustee.node.ClockOffsets;
 import org.mixvote.trustee.node.NodeReport;
 import org.mixvote.trustee.node.PeerProbe;
@@ -161,8 +165,15 @@ final class PeerProbes {
   private CompletableFuture<?> probeConsensusListener(Address address) {
     NetClient client =
         vertx.createNetClient(new NetClientOptions().setConnectTimeout((int) TIMEOUT.toMillis()));
-    return client
-        .connect(address.port(), address.host())
+    Context context = vertx.getOrCreateContext();
+    Promise<NetSocket> socket = Promise.promise();
+    context.runOnContext(
+        _ ->
+            new AddressSelector(context, address.host(), address.port())
+                .openConnection(client::connect)
+                .onComplete(socket));
+    return socket
+        .future()
         .onComplete(_ -> client.close())
         .toCompletionStage()
         .toCompletableFuture();

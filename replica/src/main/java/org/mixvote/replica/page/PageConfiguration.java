@@ -8,6 +8,8 @@ import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.mixvote.common.Hash;
+import org.mixvote.common.MalformedDataException;
+import org.mixvote.common.UrlAuthority;
 import org.mixvote.election.json.Json;
 import org.mixvote.election.manifest.Manifest;
 
@@ -27,6 +29,16 @@ public record PageConfiguration(Manifest manifest, List<URI> replicaUrls, List<U
       List<String> replicas,
       @Nullable List<String> statusUrls,
       String manifest) {}
+
+  public PageConfiguration {
+    for (URI url : Stream.concat(replicaUrls.stream(), statusUrls.stream()).toList()) {
+      if (UrlAuthority.ofHttpUrl(url).host().contains("_")) {
+        throw new MalformedDataException(
+            "the host of %s has an underscore, which the voting page's content security policy cannot admit"
+                .formatted(url));
+      }
+    }
+  }
 
   public byte[] toJson() {
     return Json.encodePretty(

@@ -102,7 +102,8 @@ public record TrustedProxies(List<Predicate<InetAddress>> networks, Header heade
     return parts;
   }
 
-  private static Predicate<InetAddress> parseNetwork(String text) {
+  /** Parses {@code ADDRESS[/PREFIX]}. */
+  public static Predicate<InetAddress> parseNetwork(String text) {
     String[] parts = text.split("/", 2);
     try {
       InetAddress network = InetAddress.ofLiteral(parts[0]);

@@ -4,7 +4,6 @@ import io.vertx.core.Context;
 import io.vertx.core.Future;
 import io.vertx.core.Vertx;
 import io.vertx.core.buffer.Buffer;
-import io.vertx.core.http.HttpClientAgent;
 import io.vertx.core.http.HttpClientRequest;
 import io.vertx.core.http.HttpClientResponse;
 import io.vertx.core.http.HttpMethod;
@@ -35,6 +34,7 @@ final class ClientExchange {
   private final int maximumResponseByteCount;
   private final boolean extendsTimeout;
   private final ResponseProgress progress;
+  private final RequestOpener opener;
   private final CompletableFuture<Response> result = new CompletableFuture<>();
   private @Nullable HttpClientRequest openRequest;
   private int receivedByteCount;
@@ -48,7 +48,9 @@ final class ClientExchange {
       RequestOptions options,
       int maximumResponseByteCount,
       boolean extendsTimeout,
-      ResponseProgress progress) {
+      ResponseProgress progress,
+      RequestOpener opener) {
+    this.opener = opener;
     this.progress = progress;
     this.extendsTimeout = extendsTimeout;
     this.baseUrl = baseUrl;
@@ -56,19 +58,16 @@ final class ClientExchange {
     this.maximumResponseByteCount = maximumResponseByteCount;
   }
 
-  CompletableFuture<Response> start(
-      Context context, HttpClientAgent client, byte[] body, Duration timeout) {
+  CompletableFuture<Response> start(Context context, byte[] body, Duration timeout) {
     try {
-      context.runOnContext(
-          _ -> requestConnection(context, client, body, Math.max(1, timeout.toMillis())));
+      context.runOnContext(_ -> requestConnection(context, body, Math.max(1, timeout.toMillis())));
     } catch (RejectedExecutionException exception) {
       reportFailure(exception);
     }
     return result;
   }
 
-  private void requestConnection(
-      Context context, HttpClientAgent client, byte[] body, long timeoutMillis) {
+  private void requestConnection(Context context, byte[] body, long timeoutMillis) {
     try {
       Vertx vertx = context.owner();
       startNanos = System.nanoTime();
@@ -84,8 +83,8 @@ final class ClientExchange {
                   context.runOnContext(_ -> resetOpenRequest());
                 }
               });
-      client
-          .request(options.setConnectTimeout(timeoutMillis))
+      opener
+          .openRequest(options.setConnectTimeout(timeoutMillis), result::isDone)
           .onComplete(request -> sendBody(request, body), this::reportFailure);
     } catch (IllegalStateException exception) {
       reportFailure(exception);
@@ -95,6 +94,9 @@ final class ClientExchange {
   private void checkTimeout(Vertx vertx, long timeoutMillis) {
     long byteCount = progress.getByteCount() - startByteCount;
     if (!extendsTimeout || byteCount == 0) {
+      if (byteCount == 0) {
+        opener.reportTimeout();
+      }
       reportFailure(new TimeoutException("no response within " + timeoutMillis + " ms"));
       return;
     }
@@ -139,9 +141,12 @@ final class ClientExchange {
     response.handler(
         chunk -> {
           if (chunk.length() > maximumByteCount - receivedByteCount) {
-            String message = "the response exceeds " + maximumByteCount + " bytes";
-            reportFailure(
-                isSuccess ? new ResponseSizeException(message) : new IOException(message));
+            if (isSuccess) {
+              reportFailure(
+                  new ResponseSizeException("the response exceeds " + maximumByteCount + " bytes"));
+            } else {
+              reportStatus(response, new byte[0]);
+            }
           } else {
             receivedByteCount += chunk.length();
             progress.recordBytes(chunk.length());
@@ -158,15 +163,16 @@ final class ClientExchange {
                 .headers()
                 .forEach((name, value) -> headers.put(name.toLowerCase(Locale.ROOT), value));
             result.complete(new Response(response.statusCode(), headers, body));
-          } else if (response.statusCode() / 100 == 3 && response.getHeader("location") != null) {
-            result.completeExceptionally(
-                HttpStatusException.fromRedirect(
-                    response.statusCode(), response.getHeader("location")));
           } else {
-            result.completeExceptionally(
-                HttpStatusException.fromResponse(response.statusCode(), Buffer.buffer(body)));
+            reportStatus(response, body);
           }
         });
+  }
+
+  private void reportStatus(HttpClientResponse response, byte[] body) {
+    result.completeExceptionally(
+        HttpStatusException.fromResponse(
+            response.statusCode(), response.headers(), Buffer.buffer(body)));
   }
 
   /** Copies each byte once, where a growing buffer would copy it three times. */
@@ -191,7 +197,13 @@ final class ClientExchange {
       String url = baseUrl.getScheme() + "://" + baseUrl.getRawAuthority() + options.getURI();
       result.completeExceptionally(
           new IOException(
-              options.getMethod() + " " + url + " failed: " + describeFailure(cause), cause));
+              options.getMethod()
+                  + " "
+                  + url
+                  + opener.describeProxy()
+                  + " failed: "
+                  + describeFailure(cause),
+              cause));
     }
   }
 

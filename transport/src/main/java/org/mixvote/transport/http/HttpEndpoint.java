@@ -11,6 +11,9 @@ import io.vertx.core.http.HttpMethod;
 import io.vertx.core.http.HttpVersion;
 import io.vertx.core.http.PoolOptions;
 import io.vertx.core.http.RequestOptions;
+import io.vertx.core.net.ClientSSLOptions;
+import io.vertx.core.net.ProxyOptions;
+import io.vertx.core.net.ProxyType;
 import java.lang.ref.Reference;
 import java.net.URI;
 import java.net.URLEncoder;
@@ -22,7 +25,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
-import org.mixvote.common.MalformedDataException;
+import org.mixvote.common.UrlAuthority;
 import org.mixvote.transport.VertxInternals;
 
 /**
@@ -30,7 +33,8 @@ import org.mixvote.transport.VertxInternals;
  *
  * <p>A path starts with a slash and is appended to the base URL's path. Futures complete on an
  * event loop, and fail with {@link HttpStatusException} for a status other than 2xx and with {@code
- * IOException} otherwise. Cancelling a future aborts its request. Redirects are not followed.
+ * IOException} otherwise. Cancelling a future aborts its request. Redirects are not followed. A
+ * client without a TLS key of its own uses the {@link ForwardProxies}.
  */
 public final class HttpEndpoint implements AutoCloseable {
   private static final int DEFAULT_CONNECTION_COUNT = 8;
@@ -47,7 +51,18 @@ public final class HttpEndpoint implements AutoCloseable {
 
   private static final Pattern NON_ASCII_TEXT = Pattern.compile("\\P{ASCII}+");
 
+  /** Web application firewalls refuse a request without one. */
+  private static final String USER_AGENT = "mixvote";
+
+  private record Origin(URI baseUrl, UrlAuthority authority) {}
+
   private volatile Supplier<URI> baseUrlSource;
+
+  /** Caches the authority of the latest base URL. */
+  private volatile Origin origin;
+
+  private final boolean isPublicClient;
+  private final RequestOpener opener;
   private final String basePath;
   private final HttpClientAgent client;
   private final Context context;
@@ -60,15 +75,23 @@ public final class HttpEndpoint implements AutoCloseable {
       int connectionCount,
       int keepAliveSeconds) {
     boolean usesTls = "https".equalsIgnoreCase(baseUrl.getScheme());
-    if (baseUrl.getHost() == null || (!usesTls && !"http".equalsIgnoreCase(baseUrl.getScheme()))) {
-      throw new MalformedDataException(
-          "URL " + baseUrl + " must start with http://HOST or https://HOST");
-    }
+    UrlAuthority authority = UrlAuthority.ofHttpUrl(baseUrl);
     HttpClientOptions clientOptions = new HttpClientOptions(options);
     if (usesTls && options.getTrustOptions() == null) {
       CertificateAuthorities.findTrustOptions().ifPresent(clientOptions::setTrustOptions);
     }
-    int defaultPort = usesTls ? 443 : 80;
+    this.isPublicClient = options.getKeyCertOptions() == null;
+    ProxyOptions proxy =
+        isPublicClient ? new ForwardProxies(System.getenv()).findProxy(baseUrl).orElse(null) : null;
+    if (proxy != null && !usesTls) {
+      // A proxy does not forward HTTP/2 with prior knowledge.
+      clientOptions.setProtocolVersion(HttpVersion.HTTP_1_1).setUseAlpn(false);
+    }
+    if (proxy != null && proxy.getType() == ProxyType.HTTPS) {
+      CertificateAuthorities.findTrustOptions()
+          .ifPresent(trust -> proxy.setSslOptions(new ClientSSLOptions().setTrustOptions(trust)));
+    }
+    this.origin = new Origin(baseUrl, authority);
     this.baseUrlSource = () -> baseUrl;
     this.basePath = baseUrl.getRawPath().replaceFirst("/+$", "");
     // A context of its own spreads the endpoints of a process over the event loops.
@@ -79,8 +102,6 @@ public final class HttpEndpoint implements AutoCloseable {
             .with(
                 clientOptions
                     .setSsl(usesTls)
-                    .setDefaultHost(baseUrl.getHost())
-                    .setDefaultPort(baseUrl.getPort() < 0 ? defaultPort : baseUrl.getPort())
                     .setKeepAliveTimeout(keepAliveSeconds)
                     .setHttp2KeepAliveTimeout(keepAliveSeconds))
             .with(
@@ -96,6 +117,7 @@ public final class HttpEndpoint implements AutoCloseable {
                   VertxInternals.bypassStreamQueues(connection);
                 })
             .build();
+    this.opener = new RequestOpener(context, client, proxy);
   }
 
   /**
@@ -275,13 +297,22 @@ public final class HttpEndpoint implements AutoCloseable {
       Duration timeout,
       boolean extendsTimeout) {
     URI baseUrl = getBaseUrl();
+    Origin target = origin;
+    if (!target.baseUrl().equals(baseUrl)) {
+      target = new Origin(baseUrl, UrlAuthority.ofHttpUrl(baseUrl));
+      origin = target;
+    }
+    if (isPublicClient) {
+      options.putHeader("user-agent", USER_AGENT);
+    }
     options
-        .setHost(baseUrl.getHost())
-        .setPort(baseUrl.getPort() < 0 ? null : baseUrl.getPort())
+        .setHost(target.authority().host())
+        .setPort(target.authority().port())
         .setURI(encodeNonAscii(basePath + path));
     CompletableFuture<Response> response =
-        new ClientExchange(baseUrl, options, maximumResponseByteCount, extendsTimeout, progress)
-            .start(context, client, body, timeout);
+        new ClientExchange(
+                baseUrl, options, maximumResponseByteCount, extendsTimeout, progress, opener)
+            .start(context, body, timeout);
     // Vert.x closes a client that is garbage collected, which fails requests without a connection.
     var _ = response.whenComplete((_, _) -> Reference.reachabilityFence(client));
     return response;

@@ -29,6 +29,7 @@ import org.mixvote.transport.VertxInternals;
 import org.mixvote.transport.admission.AdmittingServerChannel;
 import org.mixvote.transport.admission.ConnectionTable;
 import org.mixvote.transport.admission.TrustedProxies;
+import org.mixvote.transport.resolution.SystemResolver;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -93,11 +94,18 @@ public final class HttpListener {
           new IOException(
               errorPrefix + "plain HTTP is served only on loopback; configure a TLS certificate"));
     }
+    String host;
+    try {
+      host = SystemResolver.resolveListenerHost(options.getHost()).getHostAddress();
+    } catch (UnknownHostException failure) {
+      return CompletableFuture.failedFuture(
+          new IOException(errorPrefix + failure.getMessage(), failure));
+    }
     HttpListener listener = new HttpListener(vertx, applyLimits(options), router, limits);
     SocketAddress address =
         options.getPort() == 0
-            ? SocketAddress.sharedRandomPort(EPHEMERAL_PORT_ID.incrementAndGet(), options.getHost())
-            : SocketAddress.inetSocketAddress(options.getPort(), options.getHost());
+            ? SocketAddress.sharedRandomPort(EPHEMERAL_PORT_ID.incrementAndGet(), host)
+            : SocketAddress.inetSocketAddress(options.getPort(), host);
     // Vert.x deploys each distinct instance on its own event loop.
     Supplier<Deployable> serverFactory =
         () ->

@@ -1,22 +1,32 @@
 package org.mixvote.transport.http;
 
+import io.netty.handler.codec.DateFormatter;
+import io.vertx.core.MultiMap;
 import io.vertx.core.buffer.Buffer;
 import io.vertx.core.json.DecodeException;
 import io.vertx.core.json.JsonObject;
 import java.time.Duration;
+import java.time.Instant;
+import java.util.Date;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
 
 /** An error response, {@code {"error": CODE, "message": TEXT}}, on the server or the client. */
 public final class HttpStatusException extends RuntimeException {
   /** The value of {@code Retry-After} in every response with status 429 or 503. */
   public static final Duration RETRY_AFTER = Duration.ofSeconds(1);
 
+  private static final Pattern SECONDS_PATTERN = Pattern.compile("[0-9]{1,12}");
+
   private final int statusCode;
   private final String errorCode;
   private final Map<String, String> details;
+  private @Nullable Duration requestedDelay;
+  private @Nullable String location;
 
   public HttpStatusException(int statusCode, String errorCode, String message) {
     this(statusCode, errorCode, message, Map.of());
@@ -33,20 +43,33 @@ public final class HttpStatusException extends RuntimeException {
   }
 
   /** Parses an error response. A body in another format yields the code {@code http_error}. */
-  static HttpStatusException fromResponse(int statusCode, Buffer body) {
+  static HttpStatusException fromResponse(int statusCode, MultiMap headers, Buffer body) {
     Map<String, String> members = parseStringMembers(body);
     String errorCode = Objects.requireNonNullElse(members.remove("error"), "http_error");
+    String location = statusCode / 100 == 3 ? headers.get("location") : null;
     String message =
-        Objects.requireNonNullElse(members.remove("message"), "HTTP status " + statusCode);
-    return new HttpStatusException(
-        statusCode, removeControlCharacters(errorCode), removeControlCharacters(message), members);
+        Objects.requireNonNullElse(
+            members.remove("message"),
+            "HTTP status " + statusCode + (location == null ? "" : " redirects to " + location));
+    HttpStatusException exception =
+        new HttpStatusException(
+            statusCode,
+            removeControlCharacters(errorCode),
+            removeControlCharacters(message),
+            members);
+    exception.location = location;
+    exception.requestedDelay = parseRetryAfter(headers);
+    return exception;
   }
 
-  static HttpStatusException fromRedirect(int statusCode, String location) {
-    return new HttpStatusException(
-        statusCode,
-        "http_error",
-        "HTTP status %s redirects to %s".formatted(statusCode, removeControlCharacters(location)));
+  /** Returns the unresolved target of a redirect. */
+  Optional<String> getLocation() {
+    return Optional.ofNullable(location);
+  }
+
+  /** Returns the response's {@code Retry-After}, which an untrusted server may make arbitrary. */
+  public Optional<Duration> getRequestedDelay() {
+    return Optional.ofNullable(requestedDelay);
   }
 
   public int getStatusCode() {
@@ -63,7 +86,12 @@ public final class HttpStatusException extends RuntimeException {
 
   /** Returns how long a client should wait, if the server is overloaded or unavailable. */
   public Optional<Duration> getRetryAfter() {
-    return statusCode == 429 || statusCode == 503 ? Optional.of(RETRY_AFTER) : Optional.empty();
+    return statusCode == 429 || statusCode == 503
+        ? Optional.of(
+            getRequestedDelay()
+                .filter(delay -> delay.compareTo(RETRY_AFTER) > 0)
+                .orElse(RETRY_AFTER))
+        : Optional.empty();
   }
 
   public Response toResponse() {
@@ -71,8 +99,23 @@ public final class HttpStatusException extends RuntimeException {
     details.forEach(body::put);
     Response response = Response.of(statusCode, Response.JSON_TYPE, body.toBuffer().getBytes());
     return getRetryAfter()
-        .map(delay -> response.withHeader("retry-after", Long.toString(delay.toSeconds())))
+        .map(_ -> response.withHeader("retry-after", Long.toString(RETRY_AFTER.toSeconds())))
         .orElse(response);
+  }
+
+  /** The header holds seconds, or a date on the server's clock. */
+  private static @Nullable Duration parseRetryAfter(MultiMap headers) {
+    String value = Objects.requireNonNullElse(headers.get("retry-after"), "").strip();
+    if (SECONDS_PATTERN.matcher(value).matches()) {
+      return Duration.ofSeconds(Long.parseLong(value));
+    }
+    return parseDate(value)
+        .map(time -> Duration.between(parseDate(headers.get("date")).orElseGet(Instant::now), time))
+        .orElse(null);
+  }
+
+  private static Optional<Instant> parseDate(@Nullable String value) {
+    return Optional.ofNullable(value).map(DateFormatter::parseHttpDate).map(Date::toInstant);
   }
 
   private static Map<String, String> parseStringMembers(Buffer body) {

@@ -5,6 +5,7 @@ import java.net.URI;
 import java.nio.file.Path;
 import java.util.List;
 import org.mixvote.common.MalformedDataException;
+import org.mixvote.common.UrlAuthority;
 import org.mixvote.election.manifest.Manifest;
 import org.mixvote.election.participant.Address;
 import org.mixvote.election.participant.AddressBook;
@@ -28,7 +29,7 @@ public final class AddressesFile implements AddressSource, AutoCloseable {
     AddressBook addresses = AddressBook.read(file);
     addresses.requireCounts(manifest.getReplicas().size(), manifest.getMixers().size());
     for (URI url : addresses.getPublicUrls()) {
-      if (url.getHost().startsWith("[")) {
+      if (UrlAuthority.ofHttpUrl(url).host().startsWith("[")) {
         throw new MalformedDataException(
             "%s: public_url is %s, expected a host name: the voting page's content security policy cannot admit an IPv6 address"
                 .formatted(file, url));
