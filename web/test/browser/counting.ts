@@ -8,6 +8,7 @@ import {
   castBallot,
   checkReceipt,
   clickButton,
+  downloadFile,
   inspectScreen,
   prepareBallot,
   readValue,
@@ -116,6 +117,12 @@ export function registerCountingTests({ cluster, testInBrowser }: Fixture): void
       // One of the replicas that the command names is dead.
       const [, ...auditArguments] = (await page.locator("pre").innerText()).split(" ");
       assert.match(await runCommand(auditArguments), /The election is verified/);
+      const summaryFile = await downloadFile(page, "Download a summary");
+      await assert.rejects(
+        runCommand([...auditArguments, "--result", summaryFile]),
+        (error: Error & { stdout: string }) =>
+          error.message.includes("the public page's summary") && !error.stdout.includes("NOT"),
+      );
     },
   );
 }
