@@ -51,6 +51,15 @@ public final class ElectionDriver {
     }
   }
 
+  /** Returns the log of {@code election} with one ballot, up to the close. */
+  public static List<byte[]> createClosedLog(TestElection election) {
+    ElectionDriver driver = new ElectionDriver(election);
+    driver.openPolls();
+    driver.castBallot(0, 1);
+    driver.closePolls();
+    return driver.getLog();
+  }
+
   public ElectionState getState() {
     return state;
   }

@@ -38,7 +38,7 @@ class LeasePolicyTest {
                       TestElection.VERSION_4_RULE_SETTINGS
                           .withCascade(CascadeSettings.BASE)
                           .withAllowanceMs(ALLOWANCE_MS)));
-  private static final List<byte[]> CLOSED_LOG = createClosedLog();
+  private static final List<byte[]> CLOSED_LOG = ElectionDriver.createClosedLog(ELECTION);
 
   private final ElectionDriver driver = new ElectionDriver(ELECTION, CLOSED_LOG);
   private final Set<TrusteeId> runningMixers = new HashSet<>(MIXERS);
@@ -236,13 +236,5 @@ class LeasePolicyTest {
 
   private boolean mayReplaceMixers() {
     return policy.mayReplaceMixers(driver.getSnapshot());
-  }
-
-  private static List<byte[]> createClosedLog() {
-    ElectionDriver driver = new ElectionDriver(ELECTION);
-    driver.openPolls();
-    driver.castBallot(0, 1);
-    driver.closePolls();
-    return driver.getLog();
   }
 }

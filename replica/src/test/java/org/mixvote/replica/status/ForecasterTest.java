@@ -36,7 +36,7 @@ class ForecasterTest {
               builder
                   .setMinimumBallotCount(1)
                   .setRuleSettings(TestElection.VERSION_4_RULE_SETTINGS));
-  private static final List<byte[]> CLOSED_LOG = createClosedLog();
+  private static final List<byte[]> CLOSED_LOG = ElectionDriver.createClosedLog(ELECTION);
 
   private final ElectionDriver driver = new ElectionDriver(ELECTION, CLOSED_LOG);
   private final long closeTimeMs = getTimeMs();
@@ -162,13 +162,5 @@ class ForecasterTest {
         failedTrustees.contains(trustee) ? Health.State.UNREACHABLE : Health.State.READY;
     return new Health.NodeHealth(
         Node.of(trustee), state, 0, null, null, false, null, null, null, null);
-  }
-
-  private static List<byte[]> createClosedLog() {
-    ElectionDriver driver = new ElectionDriver(ELECTION);
-    driver.openPolls();
-    driver.castBallot(0, 1);
-    driver.closePolls();
-    return driver.getLog();
   }
 }
