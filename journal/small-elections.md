@@ -19,3 +19,21 @@ alternately, three times each. Every audit passed. Figures are medians and range
 which now follow a shorter warm-up of the JVMs.
 
 On 4 cores, the default demo's 17 s were 10.7 s from the first decoded input to the last tally step. The rest probably belongs to the casts, which were 4 s late at the median.
+
+## The profile
+
+**Method.** The same demo at `--rate 1000` on 4 vCPUs of a busy VM, with each thread's CPU time by phase, and JFR on one replica and one mixer. Identical runs differ by 10%.
+
+| 10,000 voters | `240f5e81` | Before | After |
+| --- | --- | --- | --- |
+| Before the opening, s | 36.3, 36.9 | 35.1, 43.2 | 29.0, 30.0 |
+| Close-to-tally, s | 11.0, 12.2 | 12.3, 12.5 | 11.6, 12.0 |
+| CPU seconds of 7 replicas until they serve | 37.8 | 37.0 | |
+
+1. The commitments had opened every trustee's blob connections. Without them, replicas did TLS handshakes during the count. `ConnectionDuty` now opens them before the close.
+2. Eleven kernels waited for the compiler at once, each running boxed code: 42% of a replica's samples before the opening. Alone, two at a time take 3.3 CPU seconds instead of 5.3; one at a time take 3.1, but over twice as long.
+3. The cast p99 falls in the first 4 s, and later seconds have about 100 ms. With 99,999 voters, one replica and one mixer, the load generator used over half of the CPU time of the first 3 s, and its optimizing compiler
+   about half of that, in both versions. The first second's p99 was 1.4 to 2.3 s for the release and 2.4 to 3.5 s now, in three runs each. That difference is unexplained.
+
+**Wrong guesses.** That the proof's fixed costs matter: after the warm-up, a first step of 9,500 ballots takes 160 ms on 4 cores, and a warm-up twelve times as large saves 30 ms.
+That `CastingWarmUp`, which demos skip, would lower the p99: on these cores it was 3.0 s with it and 2.0 s without, in one run each. That a replica needs more CPU time to start than in the release.

@@ -7,11 +7,16 @@ import org.mixvote.election.participant.Role;
 public final class HeapEstimate {
   private static final long BASE_BYTE_COUNT = 128L << 20;
 
+  /** Tables, segments in use and the young generation, which stop growing with the roll. */
+  private static final long BOUNDED_BYTES_PER_VOTER = 500;
+
+  private static final int BOUNDED_VOTER_COUNT = 1_000_000;
+
   /** The state, two decoded lists, the relay's chunks and the prover (journal/node-memory.md). */
-  private static final long MIXER_BYTES_PER_VOTER = 1300;
+  private static final long MIXER_BYTES_PER_VOTER = 1175;
 
   /** Also a third list, the log's indexes and the decryption shares of one shard. */
-  private static final long REPLICA_BYTES_PER_VOTER = 1650;
+  private static final long REPLICA_BYTES_PER_VOTER = 1525;
 
   /** The Terelius-Wikström proof also needs the commitments and the precomputed factors. */
   private static final long COMMITTED_BYTES_PER_VOTER = 3000;
@@ -19,8 +24,12 @@ public final class HeapEstimate {
   private HeapEstimate() {}
 
   public static long computeByteCount(Role role, ShuffleScheme scheme, int rollSize) {
+    if (scheme.hasCommitments()) {
+      return BASE_BYTE_COUNT + COMMITTED_BYTES_PER_VOTER * rollSize;
+    }
     long bytesPerVoter = role == Role.MIXER ? MIXER_BYTES_PER_VOTER : REPLICA_BYTES_PER_VOTER;
     return BASE_BYTE_COUNT
-        + rollSize * (scheme.hasCommitments() ? COMMITTED_BYTES_PER_VOTER : bytesPerVoter);
+        + BOUNDED_BYTES_PER_VOTER * Math.min(rollSize, BOUNDED_VOTER_COUNT)
+        + bytesPerVoter * rollSize;
   }
 }

@@ -2,6 +2,7 @@ package org.mixvote.node;
 
 import com.sun.management.HotSpotDiagnosticMXBean;
 import java.lang.management.ManagementFactory;
+import java.time.Duration;
 import java.time.Instant;
 import java.util.stream.LongStream;
 import org.mixvote.election.manifest.Manifest;
@@ -15,6 +16,7 @@ import org.mixvote.election.participant.Role;
  */
 public final class HeapWarmUp {
   private static final int MINIMUM_ROLL_SIZE = 1_000_000;
+  private static final Duration MIXER_START_MARGIN = Duration.ofMinutes(10);
   private static final long RESERVED_BYTE_COUNT = 256L << 20;
 
   /** Just below a multiple of every region size up to 32 MiB, with room for the array's header. */
@@ -23,8 +25,8 @@ public final class HeapWarmUp {
   private HeapWarmUp() {}
 
   /**
-   * Touches no memory from the opening time on, when a restart must be quick. Must be called while
-   * no other thread allocates.
+   * Touches no memory when a restart must be quick: on a replica from the opening time on, and on a
+   * mixer from shortly before the close. Must be called while no other thread allocates.
    */
   public static void growHeap(Manifest manifest, Role role, Instant now) {
     long byteCount =
@@ -40,7 +42,11 @@ public final class HeapWarmUp {
       return;
     }
     options.setVMOption("MinHeapFreeRatio", "0");
-    if (now.isBefore(manifest.getOpeningTime().toInstant())) {
+    Instant deadline =
+        role == Role.MIXER
+            ? manifest.getClosingTime().toInstant().minus(MIXER_START_MARGIN)
+            : manifest.getOpeningTime().toInstant();
+    if (now.isBefore(deadline)) {
       options.setVMOption("MaxHeapFreeRatio", "100");
 
       var _ =

@@ -123,7 +123,7 @@ record ResourceChecks(Role role, int rollSize, int trusteeCount, ShuffleScheme s
 
   private Finding checkMemory(Machine machine) {
     long heapByteCount = HeapEstimate.computeByteCount(role, scheme, rollSize);
-    long memoryByteCount = GIBIBYTE + heapByteCount * 3 / 2;
+    long memoryByteCount = heapByteCount + Math.max(GIBIBYTE, heapByteCount / 2);
     return new Finding(
         "memory",
         Verdict.of(

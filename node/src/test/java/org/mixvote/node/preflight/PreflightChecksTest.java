@@ -72,6 +72,19 @@ class PreflightChecksTest {
   }
 
   @Test
+  void mixerWithEightGibibytesHasTheMemoryForFourMillionVoters() {
+    Machine machine = new Machine(200L << 30, 1, 5500L << 20, 7900L << 20, 131_072, 512);
+    ShuffleScheme scheme = new ShuffleScheme.BayerGroth(1);
+
+    assertThat(new ResourceChecks(Role.MIXER, 4_000_000, 47, scheme).checkMachine(machine))
+        .allMatch(finding -> finding.verdict() == Verdict.PASS);
+    assertThat(new ResourceChecks(Role.REPLICA, 4_000_000, 47, scheme).checkMachine(machine))
+        .filteredOn(finding -> finding.verdict() == Verdict.FAIL)
+        .extracting(Finding::check)
+        .containsExactly("memory");
+  }
+
+  @Test
   void mixersAndSmallElectionsNeedLess() {
     Machine machine = new Machine(25L << 30, 1, 12L << 30, 32L << 30, 131_072, 512);
     for (ResourceChecks checks :
