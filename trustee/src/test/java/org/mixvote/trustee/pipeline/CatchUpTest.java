@@ -6,7 +6,6 @@ import static org.mixvote.election.participant.TrusteeId.ofReplica;
 
 import java.util.ArrayList;
 import java.util.List;
-import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -25,11 +24,7 @@ class CatchUpTest extends RunFixture {
         reviews.stream().map(review -> processShuffle(pipeline, review)).toList();
     pipeline.verifySealedList(driver.getSnapshot());
 
-    assertThat(
-            IntStream.range(0, MIXER_COUNT)
-                .filter(index -> statuses.get(index) == StepStatus.CHECKED))
-        .containsExactly(RunPolicy.MAXIMUM_RUN_LENGTH - 1, MIXER_COUNT - 1);
-    assertThat(openedBlobs).hasSize(2 * MIXER_COUNT).doesNotHaveDuplicates();
+    assertLongestRunsAndSingleReads(statuses);
   }
 
   @ParameterizedTest

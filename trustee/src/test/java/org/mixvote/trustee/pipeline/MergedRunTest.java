@@ -42,11 +42,7 @@ class MergedRunTest extends RunFixture {
     }
     mixer.verifySealedList(driver.getSnapshot());
 
-    assertThat(
-            IntStream.range(0, MIXER_COUNT)
-                .filter(index -> statuses.get(index) == StepStatus.CHECKED))
-        .containsExactly(RunPolicy.MAXIMUM_RUN_LENGTH - 1, MIXER_COUNT - 1);
-    assertThat(openedBlobs).hasSize(2 * MIXER_COUNT).doesNotHaveDuplicates();
+    assertLongestRunsAndSingleReads(statuses);
   }
 
   @ParameterizedTest
@@ -179,6 +175,29 @@ class MergedRunTest extends RunFixture {
     assertThat(reviews.stream().map(review -> processShuffle(replica, review)))
         .containsExactly(
             StepStatus.DEFERRED, StepStatus.DEFERRED, StepStatus.CHECKED, StepStatus.CHECKED);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1, 2})
+  void staggeredRunsGiveEachStepEnoughVerdictsByItsSuccessor(int acceptedCount) {
+    acceptShuffles(acceptedCount);
+    List<Review<ShuffleMessage>> pending =
+        Stream.generate(this::postValidShuffle).limit(3).toList();
+
+    long verdictCount =
+        IntStream.range(0, MANIFEST.getReplicas().size())
+            .mapToObj(index -> createPipeline(ofReplica(index)))
+            .filter(
+                replica -> {
+                  processShuffle(replica, pending.get(1));
+                  return processShuffle(replica, pending.getFirst()) == StepStatus.CHECKED;
+                })
+            .count();
+
+    assertThat(verdictCount)
+        .isBetween(
+            (long) MANIFEST.getLogIdentity().getWeakQuorumSize(),
+            MANIFEST.getReplicas().size() - 1L);
   }
 
   @Test

@@ -1,5 +1,7 @@
 package org.mixvote.trustee.pipeline;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -75,6 +77,15 @@ class RunFixture {
 
   StepStatus processShuffle(CascadePipeline pipeline, Review<ShuffleMessage> review) {
     return pipeline.verifyOrDeferShuffles(driver.getSnapshot(), review.getAuthor());
+  }
+
+  /** Takes the status that each step of the whole cascade had once it was processed. */
+  void assertLongestRunsAndSingleReads(List<StepStatus> statuses) {
+    assertThat(
+            IntStream.range(0, MIXER_COUNT)
+                .filter(index -> statuses.get(index) == StepStatus.CHECKED))
+        .containsExactly(RunPolicy.MAXIMUM_RUN_LENGTH - 1, MIXER_COUNT - 1);
+    assertThat(openedBlobs).hasSize(2 * MIXER_COUNT).doesNotHaveDuplicates();
   }
 
   StoredBlob fillBlob(StoredBlob original, int value) {
