@@ -33,7 +33,7 @@ final class HandshakeQueue<T> {
     Optional<T> pollRareItem() {
       while (!rareItems.isEmpty()) {
         T item = rareItems.removeLast();
-        Entry entry = Objects.requireNonNull(entries.get(item));
+        Entry<T> entry = Objects.requireNonNull(entries.get(item));
         if (!isFrequent(entry.client())) {
           return Optional.of(item);
         }
@@ -53,13 +53,13 @@ final class HandshakeQueue<T> {
     }
   }
 
-  private record Entry(ClientId client, Priority priority, boolean isResumption) {}
+  record Entry<T>(T item, ClientId client, Priority priority, boolean isResumption) {}
 
   private final Lane voters = new Lane();
   private final Lane visitors = new Lane();
   private final Lane newcomers = new Lane();
   private final Lane watchers = new Lane();
-  private final Map<T, Entry> entries = new HashMap<>();
+  private final Map<T, Entry<T>> entries = new HashMap<>();
   private final Deque<String> recentNetworks = new ArrayDeque<>();
   private final Map<String, Integer> turnCountsByNetwork = new HashMap<>();
   private long turnCount;
@@ -73,16 +73,16 @@ final class HandshakeQueue<T> {
   void addItem(T item, ClientId client, Priority priority, boolean isResumption) {
     if (isFrequent(client)) {
       Priority rank = isResumption || priority == Priority.WATCHER ? priority : Priority.NEWCOMER;
-      entries.put(item, new Entry(client, rank, isResumption));
+      entries.put(item, new Entry<>(item, client, rank, isResumption));
       getLane(rank).frequentItems.addItem(client, item);
     } else {
-      entries.put(item, new Entry(client, priority, isResumption));
+      entries.put(item, new Entry<>(item, client, priority, isResumption));
       getLane(priority).rareItems.add(item);
     }
   }
 
   void removeItem(T item) {
-    Entry entry = entries.remove(item);
+    Entry<T> entry = entries.remove(item);
     if (entry != null && !getLane(entry.priority()).rareItems.remove(item)) {
       getLane(entry.priority()).frequentItems.removeItem(item);
     }
@@ -92,26 +92,35 @@ final class HandshakeQueue<T> {
     return entries.isEmpty();
   }
 
-  boolean hasOnlyWatchers() {
-    return entries.size() == watchers.rareItems.size() + watchers.frequentItems.countItems();
+  int countItems(Priority priority) {
+    return getLane(priority).rareItems.size() + getLane(priority).frequentItems.countItems();
   }
 
-  /** Removes the next item. A watcher's turn comes only when nobody else waits. */
-  Optional<T> pollItem() {
+  /**
+   * Removes the next item. A watcher's turn comes only when nobody else waits.
+   *
+   * @param admitsNewcomers if false, it returns only voters and visitors
+   */
+  Optional<Entry<T>> pollEntry(boolean admitsNewcomers) {
     boolean isFrequentTurn = ++turnCount % FREQUENT_TURN_INTERVAL == 0;
-    boolean isNewcomerTurn = turnCount % NEWCOMER_TURN_INTERVAL == 0;
+    boolean isNewcomerTurn = admitsNewcomers && turnCount % NEWCOMER_TURN_INTERVAL == 0;
     Optional<T> item =
         (isNewcomerTurn ? newcomers.pollItem(isFrequentTurn) : Optional.<T>empty())
             .or(() -> isFrequentTurn ? pollFrequentReturner() : Optional.empty())
             .or(voters::pollRareItem)
             .or(visitors::pollRareItem)
-            .or(() -> isFrequentTurn ? newcomers.pollFrequentItem() : Optional.empty())
-            .or(newcomers::pollRareItem)
-            .or(this::pollFrequentReturner)
-            .or(newcomers::pollFrequentItem)
-            .or(() -> watchers.pollItem(isFrequentTurn));
-    item.map(entries::remove).ifPresent(entry -> recordTurn(entry.client().getNetwork()));
-    return item;
+            .or(() -> admitsNewcomers ? pollRemainingItem(isFrequentTurn) : pollFrequentReturner());
+    Optional<Entry<T>> entry = item.map(entries::remove);
+    entry.ifPresent(polled -> recordTurn(polled.client().getNetwork()));
+    return entry;
+  }
+
+  private Optional<T> pollRemainingItem(boolean isFrequentTurn) {
+    return (isFrequentTurn ? newcomers.pollFrequentItem() : Optional.<T>empty())
+        .or(newcomers::pollRareItem)
+        .or(this::pollFrequentReturner)
+        .or(newcomers::pollFrequentItem)
+        .or(() -> watchers.pollItem(isFrequentTurn));
   }
 
   private Optional<T> pollFrequentReturner() {

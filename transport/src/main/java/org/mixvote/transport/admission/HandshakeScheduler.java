@@ -28,7 +28,9 @@ final class HandshakeScheduler {
   private final HandshakeQueue<Runnable> queue = new HandshakeQueue<>();
   private final ScheduledExecutorService eventLoop;
   private final LongSupplier nanoClock;
-  private Future<?> watcherTimer = CompletableFuture.completedFuture(null);
+  private final NewcomerPacer pacer;
+  private Future<?> timer = CompletableFuture.completedFuture(null);
+  private long timerNanos;
   private boolean isScheduled;
   private long nextWatcherNanos;
 
@@ -36,6 +38,7 @@ final class HandshakeScheduler {
     this.eventLoop = eventLoop;
     this.nanoClock = nanoClock;
     nextWatcherNanos = nanoClock.getAsLong();
+    pacer = new NewcomerPacer(Runtime.getRuntime().availableProcessors(), nextWatcherNanos);
   }
 
   /** See {@link HandshakeQueue#addItem}. */
@@ -54,15 +57,16 @@ final class HandshakeScheduler {
       return;
     }
     long nowNanos = nanoClock.getAsLong();
-    if (canStartHandshake(nowNanos)) {
+    long delayNanos = computeDelayNanos(nowNanos);
+    if (delayNanos <= 0) {
       isScheduled = true;
       var _ = eventLoop.schedule(() -> runSlice(nowNanos), 0, TimeUnit.NANOSECONDS);
-    } else if (watcherTimer.isDone()) {
-      watcherTimer =
+    } else if (timer.isDone() || nowNanos + delayNanos - timerNanos < 0) {
+      timer.cancel(false);
+      timerNanos = nowNanos + delayNanos;
+      timer =
           eventLoop.schedule(
-              () -> eventLoop.execute(this::scheduleSlice),
-              nextWatcherNanos - nowNanos,
-              TimeUnit.NANOSECONDS);
+              () -> eventLoop.execute(this::scheduleSlice), delayNanos, TimeUnit.NANOSECONDS);
     }
   }
 
@@ -75,20 +79,37 @@ final class HandshakeScheduler {
                 (nowNanos - scheduleNanos) / BUSY_TIME_DIVISOR,
                 MINIMUM_SLICE_NANOS,
                 MAXIMUM_SLICE_NANOS);
-    while (nowNanos - endNanos < 0 && canStartHandshake(nowNanos)) {
-      boolean isWatcher = queue.hasOnlyWatchers();
-      queue.pollItem().ifPresent(Runnable::run);
-      long durationNanos = nanoClock.getAsLong() - nowNanos;
-      if (isWatcher) {
-        long creditNanos = Math.min(nowNanos - nextWatcherNanos, WATCHER_BURST_NANOS);
-        nextWatcherNanos = nowNanos - creditNanos + WATCHER_TIME_DIVISOR * durationNanos;
-      }
-      nowNanos += durationNanos;
+    while (nowNanos - endNanos < 0 && !queue.isEmpty() && computeDelayNanos(nowNanos) <= 0) {
+      long startNanos = nowNanos;
+      queue
+          .pollEntry(/* admitsNewcomers= */ pacer.getDelayNanos(nowNanos) <= 0)
+          .ifPresent(entry -> runHandshake(entry, startNanos));
+      nowNanos = nanoClock.getAsLong();
     }
     scheduleSlice();
   }
 
-  private boolean canStartHandshake(long nowNanos) {
-    return !queue.isEmpty() && (!queue.hasOnlyWatchers() || nowNanos - nextWatcherNanos >= 0);
+  private void runHandshake(HandshakeQueue.Entry<Runnable> entry, long startNanos) {
+    entry.item().run();
+    long durationNanos = nanoClock.getAsLong() - startNanos;
+    if (entry.priority() == Priority.WATCHER) {
+      long creditNanos = Math.min(startNanos - nextWatcherNanos, WATCHER_BURST_NANOS);
+      nextWatcherNanos = startNanos - creditNanos + WATCHER_TIME_DIVISOR * durationNanos;
+    } else if (entry.priority() == Priority.NEWCOMER) {
+      pacer.recordNewcomer(startNanos, queue.countItems(Priority.NEWCOMER));
+    } else if (entry.priority() == Priority.VOTER && entry.isResumption()) {
+      pacer.recordResumption(durationNanos);
+    }
+  }
+
+  /** Returns the time until a handshake of the queue, which is not empty, may start. */
+  private long computeDelayNanos(long nowNanos) {
+    if (queue.countItems(Priority.VOTER) + queue.countItems(Priority.VISITOR) > 0) {
+      return 0;
+    }
+    long delayNanos = pacer.getDelayNanos(nowNanos);
+    return queue.countItems(Priority.NEWCOMER) > 0
+        ? delayNanos
+        : Math.max(delayNanos, nextWatcherNanos - nowNanos);
   }
 }

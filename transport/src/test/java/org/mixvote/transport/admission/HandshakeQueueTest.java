@@ -30,7 +30,7 @@ class HandshakeQueueTest {
             "NEWCOMER 1",
             "WATCHER 2",
             "WATCHER 1");
-    assertThat(queue.pollItem()).isEmpty();
+    assertThat(queue.pollEntry(true)).isEmpty();
   }
 
   @Test
@@ -138,6 +138,6 @@ class HandshakeQueueTest {
   }
 
   private List<String> pollItems(int count) {
-    return Stream.generate(() -> queue.pollItem().orElseThrow()).limit(count).toList();
+    return Stream.generate(() -> queue.pollEntry(true).orElseThrow().item()).limit(count).toList();
   }
 }
