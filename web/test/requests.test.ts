@@ -103,6 +103,24 @@ test("a voter stays with a slow replica that has admitted it after a refusal", a
   assert.deepEqual(listReplicas(), [0, 1, 1, 1]);
 });
 
+test("a voter whose status was refused stays with the replica that admits it later", async (context) => {
+  const { board, listReplicas, runUntilSettled } = startVoter(context, (_, url) =>
+    url.pathname.endsWith("status") ? Infinity : 1500,
+  );
+  await runUntilSettled(new StatusWatcher(board).refreshView("voter"));
+  await runUntilSettled(board.fetchCredential(1));
+  await runUntilSettled(board.fetchCredential(1));
+  assert.equal(listReplicas().at(-1), listReplicas().at(-2));
+});
+
+test("a voter who has left a slow replica returns to it after one silence", async (context) => {
+  const { castVote, listReplicas } = startVoter(context, (index, _, isCast) =>
+    index > 0 ? Infinity : isCast ? undefined : 600,
+  );
+  await castVote();
+  assert.deepEqual(listReplicas(), [0, 1, 0, 0]);
+});
+
 test("a board whose casts are slow gets f + 1 of them", async (context) => {
   const { castVote, listCastTimesMs } = startVoter(context, (_, __, isCast) =>
     isCast ? 3900 : undefined,

@@ -106,7 +106,8 @@ export class ReplicaPool {
     const pendingUrls = new Set<string>();
     let failureCount = 0;
     let timer: ReturnType<typeof setTimeout>;
-    if (this.slowUrl && !isPoll) this.demoteReplica(this.slowUrl);
+    const slowUrl = isPoll ? undefined : this.slowUrl;
+    if (slowUrl) this.demoteReplica(slowUrl);
 
     return new Promise<T>((resolve, reject) => {
       const failQuery = (message: string) => {
@@ -125,8 +126,9 @@ export class ReplicaPool {
           if (result !== undefined) {
             // After failures or refusals, the replica that has admitted this voter is the best one.
             const isSlow = !query.body && this.lastLatencyMs >= DEMOTION_LATENCY_MS;
-            this.slowUrl = isSlow && failureCount === 0 && !this.isOverloaded() ? url : undefined;
-            this.rankedUrls = [...new Set([url, ...this.rankedUrls])];
+            const wasRefused = failureCount + this.unansweredCount > 0 || this.isOverloaded();
+            this.slowUrl = isSlow && !wasRefused ? url : undefined;
+            this.promoteReplica(url);
             controller.abort();
             resolve(result);
           }
@@ -185,7 +187,10 @@ export class ReplicaPool {
           if (outcome === "partial" && acceptedUrls.size < parallelism) return;
           if (outcome === "silent" && !signal.aborted) this.demoteReplica(target.url);
           isRetry = outcome !== "partial";
-          if (isRetry) backoffMs = this.computeBackoffMs(++failureCount, outcome);
+          if (!isRetry) continue;
+          backoffMs = this.computeBackoffMs(++failureCount, outcome);
+          // Under overload, only the replica that has answered ranks this voter above newcomers.
+          if (slowUrl && failureCount === 1 && !signal.aborted) this.promoteReplica(slowUrl);
         }
       };
 
@@ -202,6 +207,10 @@ export class ReplicaPool {
       scheduleTimeout();
       for (let count = 0; count < parallelism; count++) void askUntilSettled();
     }).finally(() => clearTimeout(timer));
+  }
+
+  private promoteReplica(url: string): void {
+    this.rankedUrls = [...new Set([url, ...this.rankedUrls])];
   }
 
   /**

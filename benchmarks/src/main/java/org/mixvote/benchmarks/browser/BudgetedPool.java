@@ -192,7 +192,9 @@ final class BudgetedPool {
     private void rankAnsweringOrigin(Origin origin) {
       boolean isSlow = !query.isCast() && lastLatencyMs >= DEMOTION_LATENCY_MS;
       boolean isOverloaded = System.currentTimeMillis() - overloadTimeMs < OVERLOAD_MEMORY_MS;
-      slowOrigin = Optional.of(origin).filter(_ -> isSlow && failureCount == 0 && !isOverloaded);
+      slowOrigin =
+          Optional.of(origin)
+              .filter(_ -> isSlow && failureCount + unansweredCount == 0 && !isOverloaded);
       promoteOrigin(origin);
     }
 
@@ -207,7 +209,9 @@ final class BudgetedPool {
       }
       browser.metrics.addCount((outcome == Outcome.SILENT ? "hedge." : "retry.") + query.name());
       demoteOrigin(origin);
-      failureCount++;
+      if (++failureCount == 1 && !isPoll) {
+        slowOrigin.ifPresent(BudgetedPool.this::promoteOrigin);
+      }
       long limitMs = 0;
       if (lastResponseTimeMs == 0 && ++unansweredCount > faultCount) {
         limitMs = 2 * computeBackoffLimitMs(unansweredCount);
