@@ -16,7 +16,7 @@ import { hex } from "../src/protocol/encoding";
 import { computeTrackingCode, parseReceipt } from "../src/protocol/receipt";
 import { castBallot, chooseAnswers, clickButton, waitForText } from "./browser/steps";
 import { MockBoard } from "./mock/board";
-import { BUNDLE_FILE } from "./mock/site";
+import { CORE_PAGE, PARTS } from "./mock/site";
 
 const GENERATOR_COMMAND =
   "-Xmx256m -cp ../benchmarks/target/* org.mixvote.benchmarks.browser.BrowserLoad phase --duration=1 --ramp-duration=1 --think-time=5";
@@ -54,9 +54,9 @@ async function startServers(context: TestContext, directory: string, scenario: S
     const url = new URL(request.url, site.urls[serverIndex]);
     const body = request.method === "POST" ? await buffer(request) : undefined;
     if (url.pathname === "/")
-      return new Response(await readFile(BUNDLE_FILE), {
-        headers: { "content-type": "text/html" },
-      });
+      return new Response(CORE_PAGE, { headers: { "content-type": "text/html" } });
+    if (url.pathname.startsWith("/parts/"))
+      return new Response(PARTS.get(url.pathname.slice("/parts/".length)));
     if (url.pathname === "/election.json")
       return Response.json({
         format_version: 1,

@@ -43,6 +43,11 @@ final class CollectingPage extends Page {
     return loadDocuments(pageHosts);
   }
 
+  @Override
+  CompletableFuture<?> loadPageWithPart(String partName) {
+    return loadPage().thenCompose(_ -> fetchPart(partName));
+  }
+
   /** Unlike a browser, it then closes its connection to the mirror, to save a descriptor. */
   @Override
   CompletableFuture<?> fetchSchedule() {

@@ -25,7 +25,7 @@ abstract class Page {
   private static final long UNCONFIRMED_DELAY_NANOS = Duration.ofSeconds(6).toNanos();
 
   final Browser browser;
-  private boolean hasDocument;
+  private Optional<Origin> documentHost = Optional.empty();
   private long checkpointSize;
 
   Page(Browser browser) {
@@ -33,6 +33,11 @@ abstract class Page {
   }
 
   abstract CompletableFuture<?> loadPage();
+
+  /** Loads the page, and the part {@code partName} if the page has parts. */
+  CompletableFuture<?> loadPageWithPart(String partName) {
+    return loadPage();
+  }
 
   /** Requests the status that the sign-in form shows. */
   abstract CompletableFuture<?> fetchSchedule();
@@ -68,16 +73,22 @@ abstract class Page {
 
   /** Fetches the page and its configuration on one connection. */
   private CompletableFuture<Boolean> fetchDocuments(Origin host) {
-    CompletableFuture<Boolean> document =
-        hasDocument
+    CompletableFuture<?> document =
+        documentHost.isPresent()
             ? CompletableFuture.completedFuture(true)
             : browser
                 .fetchDocument(host, "page", "/", NAVIGATION_TIMEOUT)
-                .thenApply(_ -> hasDocument = true);
+                .thenRun(() -> documentHost = Optional.of(host));
     return document
         .thenCompose(
             _ -> browser.fetchDocument(host, "configuration", "/election.json", QUERY_TIMEOUT))
         .thenApply(_ -> true);
+  }
+
+  final CompletableFuture<?> fetchPart(String name) {
+    return documentHost.isEmpty()
+        ? CompletableFuture.completedFuture(true)
+        : browser.fetchDocument(documentHost.get(), "part", "/parts/" + name, QUERY_TIMEOUT);
   }
 
   final Query<Long> createCast(byte[] ballot) {

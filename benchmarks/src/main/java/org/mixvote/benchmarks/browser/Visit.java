@@ -43,13 +43,13 @@ final class Visit {
   }
 
   CompletableFuture<?> checkReceipt(long logIndex, byte[] ballot) {
-    return runStep("checker_page", arrivalNanos, page::loadPage)
+    return runStep("checker_page", arrivalNanos, () -> page.loadPageWithPart("forms"))
         .thenCompose(_ -> runLaterStep("check", () -> page.checkReceipt(logIndex, ballot)));
   }
 
   CompletableFuture<?> watchStatus(long endNanos, int pollSpeedup) {
     CompletableFuture<Void> end = new CompletableFuture<>();
-    return runStep("watcher_page", arrivalNanos, page::loadPage)
+    return runStep("watcher_page", arrivalNanos, () -> page.loadPageWithPart("watch-section"))
         .thenCompose(
             _ -> {
               pollUntil(System.nanoTime(), endNanos, pollSpeedup, end);
