@@ -25,8 +25,8 @@ public record CascadeSettings(
   private static final long TOTAL_ALLOWANCE_MS = 1_056_000;
 
   /**
-   * 1.5 times the modelled step of the minimum machine when its predecessor and relays withhold
-   * everything.
+   * 1.5 times the 59 s step of the minimum machine when its predecessor and relays withhold
+   * everything (journal/lease-allowance.md).
    */
   private static final long MINIMUM_ALLOWANCE_MS = 90_000;
 

@@ -15,10 +15,7 @@ import org.mixvote.trustee.mixer.LinkProbe;
  * Compares a mixer's cores and link with the least that the manifest implies: its step must fit the
  * allowance when its predecessor and relays withhold everything.
  */
-record AllowanceChecks(int rollSize, ShuffleScheme scheme, Duration allowance) {
-  /** Without relays, the holder sends its shuffle to each replica of a quorum. */
-  private static final int UPLOAD_COUNT = 5;
-
+record AllowanceChecks(int rollSize, ShuffleScheme scheme, int faultCount, Duration allowance) {
   /** A link that is needed at less than this rate is not measured. */
   private static final double NEGLIGIBLE_RATE_MBPS = 1;
 
@@ -32,6 +29,7 @@ record AllowanceChecks(int rollSize, ShuffleScheme scheme, Duration allowance) {
                 new AllowanceChecks(
                     manifest.getRollSize(),
                     manifest.getShuffleScheme(),
+                    manifest.getLogIdentity().getFaultCount(),
                     Duration.ofMillis(allowanceMs)))
         .findFirst();
   }
@@ -84,8 +82,10 @@ record AllowanceChecks(int rollSize, ShuffleScheme scheme, Duration allowance) {
     RecordLayout list = RecordLayout.CIPHERTEXT_LIST;
     double listByteCount = (double) list.getRecordSize() * list.getRecordCount(rollSize);
     double replyByteCount = (double) Scalar.BYTE_COUNT * scheme.getReplyRecordCount(rollSize);
+    // At worst the holder sends each chunk to its relay and to f + 1 replicas.
+    int uploadCount = faultCount + 2;
     return (listByteCount / rates.downloadMbps()
-            + UPLOAD_COUNT * (listByteCount + replyByteCount) / rates.uploadMbps())
+            + uploadCount * (listByteCount + replyByteCount) / rates.uploadMbps())
         * Byte.SIZE
         / 1e6;
   }

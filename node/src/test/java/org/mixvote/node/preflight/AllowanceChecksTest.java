@@ -13,11 +13,13 @@ import org.mixvote.trustee.mixer.LinkProbe;
 class AllowanceChecksTest {
   private static final Duration ALLOWANCE = Duration.ofSeconds(90);
   private static final ShuffleScheme SCHEME = new ShuffleScheme.BayerGroth(1);
-  private static final AllowanceChecks CHECKS = new AllowanceChecks(4_000_000, SCHEME, ALLOWANCE);
+  private static final AllowanceChecks CHECKS =
+      new AllowanceChecks(4_000_000, SCHEME, 2, ALLOWANCE);
 
   @ParameterizedTest
   @CsvSource({
     "8, 940, 940, PASS",
+    "25, 238, 238, PASS",
     "8, 100, 940, PASS",
     "8, 940, 100, FAIL",
     "8, 25, 940, FAIL",
@@ -42,7 +44,8 @@ class AllowanceChecksTest {
         .map(finding -> finding.verdict() + " " + finding.check())
         .containsExactly("WARN link", "PASS speed");
     assertThat(
-            new AllowanceChecks(10_000, SCHEME, ALLOWANCE).checkStep(computeTime, Optional.empty()))
+            new AllowanceChecks(10_000, SCHEME, 2, ALLOWANCE)
+                .checkStep(computeTime, Optional.empty()))
         .map(Finding::check)
         .containsExactly("speed");
   }

@@ -121,24 +121,27 @@ abstract class RelayFixture {
 
   /** Publishes the driver's state with a turnout that would take too long to cast. */
   void publishState() {
-    ElectionSnapshot state = driver.getSnapshot();
-    ElectionSnapshot enlarged =
-        new ElectionSnapshot(
-            state.manifest(),
-            state.logSize(),
-            state.clock(),
-            state.schedule(),
-            state.mixerCeremony(),
-            state.replicaCeremony(),
-            new Turnout(BALLOT_COUNT, BALLOT_COUNT),
-            state.rollChanges(),
-            state.commitments(),
-            state.cascade(),
-            state.count(),
-            loggedBlobs,
-            state.ballotContext());
+    ElectionSnapshot enlarged = enlargeTurnout(driver.getSnapshot(), BALLOT_COUNT, loggedBlobs);
     cluster.publishLog(driver, enlarged);
     mixers.forEach(mixer -> mixer.recordSnapshot(enlarged));
+  }
+
+  static ElectionSnapshot enlargeTurnout(
+      ElectionSnapshot state, int ballotCount, List<BlobReference> loggedBlobs) {
+    return new ElectionSnapshot(
+        state.manifest(),
+        state.logSize(),
+        state.clock(),
+        state.schedule(),
+        state.mixerCeremony(),
+        state.replicaCeremony(),
+        new Turnout(ballotCount, ballotCount),
+        state.rollChanges(),
+        state.commitments(),
+        state.cascade(),
+        state.count(),
+        loggedBlobs,
+        state.ballotContext());
   }
 
   /** Uploads the output, and asserts that every acknowledging replica has it on disk. */

@@ -49,6 +49,7 @@ final class LeaseTransfer {
   private final Map<Recipient, BitSet> servedChunks = new HashMap<>();
   private final Map<Recipient, CompletableFuture<?>> deliveries = new HashMap<>();
   private final Supplier<List<BlobReference>> loggedBlobs;
+  private final FallbackGate fallbackGate;
 
   /** The first announcement fixes them. */
   private volatile Optional<Stripes> stripes = Optional.empty();
@@ -69,6 +70,10 @@ final class LeaseTransfer {
     this.loggedBlobs = loggedBlobs;
     this.suspendedRelays = suspendedRelays;
     this.pacer = new ChunkPacer(PACING_WINDOW_SIZE, context.getRoundTimeout(), System::nanoTime);
+    this.fallbackGate =
+        FallbackGate.create(
+            shapes.stream().mapToInt(LeaseTransfer::countChunks).sum(),
+            context.getMinimumHedgeDelay());
   }
 
   TrusteeId getHolder() {
@@ -135,7 +140,10 @@ final class LeaseTransfer {
                 new Recipient(peer, blob.getReference().id()),
                 (_, earlier) ->
                     earlier == null || earlier.isCompletedExceptionally()
-                        ? context.peers().announceBlob(peer, request)
+                        ? context
+                            .peers()
+                            .announceBlob(peer, request)
+                            .exceptionallyCompose(fallbackGate::delayFailure)
                         : earlier));
       }
     }
@@ -203,6 +211,7 @@ final class LeaseTransfer {
                 sequenceNumber,
                 getPlan().getPriority(requester, sequenceNumber),
                 getRecipientLimit(requester))
+            .thenRun(fallbackGate::recordSentChunk)
             .thenCompose(_ -> blob.chunks().apply(index))
         : blob.chunks().apply(index);
   }

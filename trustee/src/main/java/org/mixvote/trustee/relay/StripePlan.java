@@ -96,19 +96,17 @@ public final class StripePlan {
   }
 
   /**
-   * Returns the sources that {@code receiver} tries, in order. A replica's list ends with the
-   * holder, so storage depends on nobody else. A mixer's list includes an honest replica, and the
-   * holder only for its own stripe, so that all mixers together can draw one copy from the holder,
-   * and the successor a second one of the reply.
+   * Returns the sources that {@code receiver} tries, in order. Besides a chunk's relay, only its
+   * first f + 1 backups may ask the holder. One of them is honest, and all trustees together can
+   * draw f + 2 copies from the holder, and the successor one more of the reply.
    */
   List<TrusteeId> listSources(TrusteeId receiver, int sequenceNumber) {
     TrusteeId relay = getRelay(sequenceNumber);
     boolean isOwnStripe = relay.equals(receiver);
     List<TrusteeId> backups = new ArrayList<>(replicas);
     backups.remove(relay);
-    // Successive chunks of one stripe have different backups.
-    Collections.rotate(
-        backups, (sequenceNumber / relays.size()) + (sequenceNumber % relays.size()));
+    // A rotation would give the whole load of faulty replicas to the replica after them.
+    Collections.shuffle(backups, new SplittableRandom(~sequenceNumber));
     backups.sort(Comparator.comparing(this::isExcluded));
     Set<TrusteeId> sources = new LinkedHashSet<>();
     sources.add(getFirstSource(receiver, sequenceNumber));
@@ -122,8 +120,13 @@ public final class StripePlan {
       }
       backups.stream().limit(weakQuorumSize).forEach(sources::add);
     } else if (!isOwnStripe) {
-      backups.stream().limit(1).filter(backup -> !backup.equals(receiver)).forEach(sources::add);
-      sources.add(holder);
+      List<TrusteeId> firstBackups = backups.stream().limit(weakQuorumSize).toList();
+      if (firstBackups.contains(receiver)) {
+        backups.stream().limit(1).filter(backup -> !backup.equals(receiver)).forEach(sources::add);
+        sources.add(holder);
+      } else {
+        sources.addAll(firstBackups);
+      }
     }
     return List.copyOf(sources);
   }

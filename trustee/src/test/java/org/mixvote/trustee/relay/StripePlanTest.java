@@ -51,6 +51,19 @@ class StripePlanTest {
   }
 
   @Test
+  void holderSendsEachChunkToAtMostFourTrusteesOfWhichThreeAreReplicas() {
+    for (int index = 0; index < CHUNK_COUNT; index++) {
+      int sequenceNumber = index;
+      assertThat(PLAN.getReceivers())
+          .filteredOn(
+              receiver -> PLAN.listSources(receiver, sequenceNumber).contains(PLAN.getHolder()))
+          .hasSize(4)
+          .filteredOn(receiver -> !receiver.isMixer())
+          .hasSizeGreaterThanOrEqualTo(3);
+    }
+  }
+
+  @Test
   void successorGetsOneChunkOfTheReplyFromEachRelayAndTheRestFromTheHolder() {
     TrusteeId holder = TrusteeId.ofMixer(0);
     TrusteeId successor = TrusteeId.ofMixer(1);
