@@ -17,6 +17,6 @@ exec_java() {
   # The JVM decodes arguments, file names and the terminal by the locale, which is often ASCII on a server.
   [[ "$OSTYPE" != linux* ]] || export LC_ALL=C.UTF-8
   read -r -a user_options <<<"${MIXVOTE_JAVA_OPTIONS:-}"
-  exec "$1/bin/java" "${options[@]}" "-Dmixvote.command=$0" \
+  exec "$1/bin/java" "${options[@]}" "-Dmixvote.command=$0" "-Dmixvote.home=$project_root" \
     ${user_options[@]+"${user_options[@]}"} -cp "$2/*" "${@:3}"
 }

@@ -11,7 +11,10 @@ import java.time.Instant;
 import java.time.OffsetDateTime;
 import java.util.List;
 import java.util.Optional;
+import java.util.OptionalInt;
+import java.util.function.IntFunction;
 import java.util.function.Predicate;
+import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.mixvote.administration.draft.DraftFile;
@@ -20,6 +23,7 @@ import org.mixvote.client.status.ElectionStatus;
 import org.mixvote.client.status.StatusClient;
 import org.mixvote.client.voting.VoterClient;
 import org.mixvote.election.manifest.Manifest;
+import org.mixvote.election.manifest.ManifestBuilder;
 import org.mixvote.election.participant.AddressBook;
 import org.mixvote.election.participant.Role;
 import org.mixvote.election.participant.TrusteeId;
@@ -35,8 +39,8 @@ import org.mixvote.trustee.mixer.MixerConfiguration;
 import org.mixvote.trustee.node.ResourceStack;
 
 /**
- * A binding election of version 4 whose two registrars have imported voters with the ids V0, V1 and
- * so on. Its four replicas and its mixers run in this process.
+ * By default, a binding election of version 4 whose two registrars have imported voters with the
+ * ids V0, V1 and so on. Its four replicas and its mixers run in this process.
  */
 final class OfficeElection implements AutoCloseable {
   static final int REPLICA_COUNT = 4;
@@ -52,13 +56,19 @@ final class OfficeElection implements AutoCloseable {
   private ResourceStack nodes = new ResourceStack();
 
   OfficeElection(Path directory, int rollSize) throws IOException {
+    this(directory, rollSize, builder -> builder);
+  }
+
+  OfficeElection(Path directory, int rollSize, UnaryOperator<ManifestBuilder> settings)
+      throws IOException {
     this.directory = directory;
     keys =
         new TestElection(
             REPLICA_COUNT,
             MIXER_COUNT,
             rollSize,
-            builder -> builder.setRuleSettings(TestElection.VERSION_4_RULE_SETTINGS));
+            builder ->
+                settings.apply(builder.setRuleSettings(TestElection.VERSION_4_RULE_SETTINGS)));
     issueRoll(rollSize);
     manifest = Manifest.decode(Files.readAllBytes(directory.resolve("manifest.json")));
     addresses.write(directory.resolve("addresses.json"));
@@ -124,6 +134,10 @@ final class OfficeElection implements AutoCloseable {
   }
 
   void startMixers() throws IOException {
+    startMixers(_ -> OptionalInt.empty());
+  }
+
+  void startMixers(IntFunction<OptionalInt> linkRatesMbps) throws IOException {
     for (int index = 0; index < MIXER_COUNT; index++) {
       nodes.addResource(
           Mixer.start(
@@ -131,7 +145,9 @@ final class OfficeElection implements AutoCloseable {
                   manifest,
                   addresses,
                   keys.getKey(TrusteeId.ofMixer(index)),
-                  directory.resolve("mixer-" + index))));
+                  directory.resolve("mixer-" + index),
+                  linkRatesMbps.apply(index),
+                  /* alwaysMeasuresLink= */ false)));
     }
   }
 

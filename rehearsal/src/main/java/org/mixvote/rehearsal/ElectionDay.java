@@ -1,28 +1,21 @@
 package org.mixvote.rehearsal;
 
-import io.vertx.core.Vertx;
 import java.io.IOException;
-import java.net.URI;
 import java.time.Duration;
-import java.util.List;
 import java.util.Locale;
 import java.util.Optional;
 import java.util.concurrent.FutureTask;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
 import org.mixvote.audit.AuditReport;
-import org.mixvote.client.archive.ArchiveWriter;
-import org.mixvote.client.audit.Audit;
-import org.mixvote.client.board.BoardConnection;
-import org.mixvote.client.board.BoardSource;
 import org.mixvote.client.voting.VoterClient;
 import org.mixvote.crypto.ballot.Ballot;
-import org.mixvote.crypto.ballot.BallotContext;
 import org.mixvote.election.manifest.Manifest;
 import org.mixvote.rehearsal.check.Observations;
 import org.mixvote.rehearsal.check.ReceiptAudit;
 import org.mixvote.rehearsal.check.RehearsalReport;
 import org.mixvote.rehearsal.cluster.ClusterDirectory;
+import org.mixvote.rehearsal.control.BoardClients;
 import org.mixvote.rehearsal.control.BoardMonitor;
 import org.mixvote.rehearsal.control.Deployment;
 import org.mixvote.rehearsal.control.PollControl;
@@ -38,11 +31,9 @@ import org.mixvote.rehearsal.load.RowPlan;
 import org.mixvote.rehearsal.workload.Workload;
 import org.mixvote.rehearsal.workload.WorkloadElection;
 import org.mixvote.transport.Futures;
-import org.mixvote.transport.VertxFactory;
 
 /** Takes a deployment from its key ceremony through a workload to an audited result. */
 public final class ElectionDay implements AutoCloseable {
-  private static final Duration CAST_TIMEOUT = Duration.ofSeconds(60);
   private static final Duration CLOCK_POLL_INTERVAL = Duration.ofMillis(50);
 
   /** The points at which a harness can act; the rehearsal waits for its listener. */
@@ -65,17 +56,8 @@ public final class ElectionDay implements AutoCloseable {
   private final Deployment deployment;
   private final Manifest manifest;
   private final ClusterDirectory directory;
-  private final Duration stallTimeout;
   private final Progress progress;
-
-  /**
-   * The count is odd: each endpoint takes two contexts, and would otherwise skip half the loops.
-   */
-  private final Vertx vertx =
-      VertxFactory.createVertx((Runtime.getRuntime().availableProcessors() / 2) | 1);
-
-  private final VoterClient client;
-  private final BoardConnection board;
+  private final BoardClients clients;
   private final BoardMonitor monitor;
   private final PollControl polls;
   private final AtomicInteger invalidBallotCount = new AtomicInteger();
@@ -95,16 +77,13 @@ public final class ElectionDay implements AutoCloseable {
       Progress progress) {
     this.deployment = deployment;
     this.directory = directory;
-    this.stallTimeout = stallTimeouts.base();
     this.progress = progress;
     manifest = deployment.getElection().manifest();
-    List<URI> urls = deployment.getAddresses().getPublicUrls();
-    client = VoterClient.connect(vertx, manifest, urls);
-    board = BoardConnection.connectPublic(vertx, manifest, urls);
-    monitor = new BoardMonitor(vertx, urls, stallTimeouts, progress);
-    polls =
-        new PollControl(
-            deployment.getElection(), entry -> board.submitEntry(entry, stallTimeout), monitor);
+    clients =
+        new BoardClients(
+            manifest, deployment.getAddresses().getPublicUrls(), stallTimeouts, progress);
+    monitor = clients.getMonitor();
+    polls = new PollControl(deployment.getElection(), clients::submitEntry, monitor);
   }
 
   public RehearsalReport runWorkload(Workload workload, Consumer<Milestone> listener)
@@ -117,24 +96,12 @@ public final class ElectionDay implements AutoCloseable {
       Workload workload, Consumer<Milestone> listener, Consumer<Ballot> ballotListener)
       throws IOException, InterruptedException {
     RowPlan plan = new RowPlan(workload);
-    PrebuiltChanges changes = new PrebuiltChanges(plan, deployment.getElection());
+    PrebuiltChanges changes = new PrebuiltChanges(plan, deployment.getElection().getCredentials());
     long precomputationMs = awaitPrecomputation().toMillis();
     PrebuiltBallots ballots = openPolls(plan);
     listener.accept(Milestone.POLLS_OPENED);
     try (History history = new History(directory.getHistoryFile(), manifest, workload)) {
-      LoadGenerator load =
-          new LoadGenerator(
-              plan,
-              ballots,
-              (ballot, attempts, statements) -> {
-                ballotListener.accept(ballot);
-                return client.castBallot(ballot, CAST_TIMEOUT, attempts, statements);
-              },
-              changes,
-              entry -> board.submitEntry(entry, CAST_TIMEOUT),
-              history,
-              stallTimeout,
-              progress);
+      LoadGenerator load = clients.createLoad(plan, ballots, changes, history, ballotListener);
       WorkloadElection election = workload.getElection();
       if (election.scheduledClose()) {
         polls.scheduleClose(election.closeTimeMs());
@@ -158,10 +125,7 @@ public final class ElectionDay implements AutoCloseable {
         long closeToTallyMs = history.getTimeMicros() / 1000 - closeTimeMs;
         announceMilestone(Milestone.OUTCOME_REACHED, history, listener);
         LoadResults results = Futures.await(lateRows);
-        progress.reportStep("checking every receipt");
-        ReceiptAudit.Summary receipts =
-            new ReceiptAudit(client, manifest, stallTimeout, progress)
-                .checkReceipts(results.getPlan(), results, history);
+        ReceiptAudit.Summary receipts = clients.checkReceipts(results, history);
         return new Observations(
                 manifest,
                 results.getPlan(),
@@ -192,14 +156,14 @@ public final class ElectionDay implements AutoCloseable {
   }
 
   public VoterClient getClient() {
-    return client;
+    return clients.getVoterClient();
   }
 
   /** Runs an election whose ballots are not known in advance, and audits its archive. */
   public AuditReport runPolls(PollActivity activity) throws IOException, InterruptedException {
     awaitPrecomputation();
     polls.openPolls();
-    activity.run(client);
+    activity.run(getClient());
     polls.closePolls();
     progress.reportStep("polls closed");
     polls.awaitOutcome();
@@ -208,9 +172,7 @@ public final class ElectionDay implements AutoCloseable {
 
   @Override
   public void close() {
-    client.close();
-    board.close();
-    vertx.close();
+    clients.close();
   }
 
   /** Returns the time from the board's first block until the trustees are ready for the polls. */
@@ -218,7 +180,7 @@ public final class ElectionDay implements AutoCloseable {
     monitor.waitUntil(_ -> Optional.empty());
     progress.reportStep("key ceremony and precomputation");
     long startNanos = System.nanoTime();
-    monitor.waitUntil(new PrecomputationCheck(vertx, deployment)::describePendingWork);
+    monitor.waitUntil(new PrecomputationCheck(clients.getVertx(), deployment)::describePendingWork);
     return Duration.ofNanos(System.nanoTime() - startNanos);
   }
 
@@ -239,22 +201,16 @@ public final class ElectionDay implements AutoCloseable {
   private PrebuiltBallots openPolls(RowPlan plan) throws IOException, InterruptedException {
     progress.reportStep("encrypting " + plan.streamCastRows().count() + " ballots");
     polls.openPolls();
-    BallotContext context = Futures.await(client.fetchBallotContext(stallTimeout));
-    return PrebuiltBallots.buildBallots(plan, deployment.getElection(), context, directory.root());
+    return PrebuiltBallots.buildBallots(
+        plan,
+        deployment.getElection().getCredentials(),
+        clients.fetchBallotContext(),
+        directory.root());
   }
 
   private AuditReport auditBoard() throws IOException {
-    if (!writesArchive) {
-      progress.reportStep("auditing the replicas' board");
-      return Audit.auditBoard(board.getSource(), manifest.getElectionId(), progress::reportCount);
-    }
-    progress.reportStep("archiving the board");
-    ArchiveWriter.writeArchive(
-        board.getSource(), manifest.getElectionId(), directory.getArchiveDirectory());
-    progress.reportStep("auditing the archive");
-    try (BoardSource archive = BoardSource.openDirectory(directory.getArchiveDirectory())) {
-      return Audit.auditBoard(archive, manifest.getElectionId(), progress::reportCount);
-    }
+    return clients.auditBoard(
+        Optional.of(directory.getArchiveDirectory()).filter(_ -> writesArchive));
   }
 
   private void announceMilestone(Milestone milestone, History history, Consumer<Milestone> listener)

@@ -2,19 +2,14 @@ package org.mixvote.cli.export;
 
 import java.io.IOException;
 import java.nio.file.Path;
-import java.time.ZoneId;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import java.util.concurrent.Callable;
-import org.jspecify.annotations.Nullable;
-import org.mixvote.administration.output.SpreadsheetCsv;
 import org.mixvote.administration.result.CertifiedResult;
 import org.mixvote.cli.ElectionIdOption;
 import org.mixvote.cli.ExitStatus;
 import org.mixvote.cli.OutputFiles;
 import org.mixvote.cli.OutputOptions;
-import org.mixvote.cli.TallyText;
 import org.mixvote.cli.observer.BoardLocations;
 import org.mixvote.client.audit.Audit;
 import org.mixvote.rehearsal.control.Progress;
@@ -39,15 +34,7 @@ final class ExportResultCommand implements Callable<Integer> {
       description = "The directory to create.")
   Path outputDirectory;
 
-  @Option(names = "--separator", description = "For the CSV file: comma or semicolon.")
-  SpreadsheetCsv separator = SpreadsheetCsv.COMMA;
-
-  @Option(
-      names = "--time-zone",
-      paramLabel = "REGION",
-      description =
-          "For the certificates' times, such as Europe/Zurich. By default they have the manifest's UTC offsets.")
-  @Nullable ZoneId zone;
+  @Mixin CertificateOptions certificate;
 
   @Mixin OutputOptions output;
 
@@ -61,22 +48,14 @@ final class ExportResultCommand implements Callable<Integer> {
             board.callWithSource(
                 source -> Audit.auditBoard(source, pinned.getElectionId(), progress::reportCount)));
     List<String> fileNames =
-        result.writeFiles(outputDirectory, separator, Optional.ofNullable(zone));
+        result.writeFiles(outputDirectory, certificate.separator, certificate.findZone());
     output.printResult(
         Map.of("files", fileNames, "tally", result.getNamedTallies()),
         "The election is verified.\n\n%s\nWrote %s to %s."
             .formatted(
-                result.getNamedTallies().isEmpty()
-                    ? describeMissingResult(result)
-                    : TallyText.formatTally(result.getNamedTallies()),
+                CertificateOptions.describeResult(result),
                 String.join(", ", fileNames),
                 outputDirectory));
     return ExitStatus.SUCCESS;
-  }
-
-  private static String describeMissingResult(CertifiedResult result) {
-    return result.isCancelled()
-        ? "There is no result: the election was cancelled, and no ballot was decrypted.\n"
-        : "There is no result: too few ballots were cast, and none was decrypted.\n";
   }
 }

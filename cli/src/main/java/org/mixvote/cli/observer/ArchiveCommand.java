@@ -3,12 +3,12 @@ package org.mixvote.cli.observer;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.concurrent.Callable;
+import org.mixvote.cli.DownloadProgress;
 import org.mixvote.cli.ElectionIdOption;
 import org.mixvote.cli.ExitStatus;
 import org.mixvote.cli.OutputFiles;
 import org.mixvote.cli.OutputOptions;
 import org.mixvote.client.archive.ArchiveWriter;
-import org.mixvote.rehearsal.control.Progress;
 import org.mixvote.tlog.checkpoint.CertifiedCheckpoint;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -36,19 +36,7 @@ public final class ArchiveCommand implements Callable<Integer> {
   @Override
   public Integer call() throws IOException {
     OutputFiles.requireOutsideArchive(outputDirectory);
-    Progress progress = new Progress(output::printProgress);
-    ArchiveWriter.ProgressListener listener =
-        new ArchiveWriter.ProgressListener() {
-          @Override
-          public void reportProgress(String stage, long completedCount, long totalCount) {
-            progress.reportCount(stage, completedCount, totalCount);
-          }
-
-          @Override
-          public void reportWarning(String warning) {
-            output.printProgress("warning: " + warning);
-          }
-        };
+    DownloadProgress listener = new DownloadProgress(output);
     CertifiedCheckpoint checkpoint =
         board.callWithSource(
             source ->

@@ -28,7 +28,7 @@ public final class DemoCommand implements Callable<Integer> {
   /** Keeps every time of the workload within 32 bits of milliseconds. */
   private static final int MAXIMUM_VOTING_SECONDS = 1_000_000;
 
-  private static final int DEFAULT_RATE = 2500;
+  static final int DEFAULT_RATE = 2500;
   private static final int DEFAULT_INTERACTIVE_RATE = 5;
 
   static final class InteractiveOptions {
@@ -78,8 +78,7 @@ public final class DemoCommand implements Callable<Integer> {
         Objects.requireNonNullElse(
             rate, interactive == null ? DEFAULT_RATE : DEFAULT_INTERACTIVE_RATE);
     UsageException.requireRange("--voters", voterCount, 1, Roll.MAXIMUM_SIZE);
-    UsageException.requireRange(
-        "--rate", rowsPerSecond, Math.ceilDiv(voterCount, MAXIMUM_VOTING_SECONDS), 1_000_000);
+    requireRate(rowsPerSecond, voterCount);
     rehearsal.validateOptions();
     if (interactive != null) {
       UsageException.requireRange("--port", interactive.port, 0, 65_535);
@@ -96,6 +95,11 @@ public final class DemoCommand implements Callable<Integer> {
             voterCount, rowsPerSecond, ThreadLocalRandom.current().nextLong());
     WorkloadWriter.writeWorkload(workload, directory.root().resolve("workload"));
     return rehearsal.runRehearsal(workload, directory);
+  }
+
+  static void requireRate(int rowsPerSecond, int voterCount) {
+    UsageException.requireRange(
+        "--rate", rowsPerSecond, Math.ceilDiv(voterCount, MAXIMUM_VOTING_SECONDS), 1_000_000);
   }
 
   private ClusterDirectory createDirectory() throws IOException {

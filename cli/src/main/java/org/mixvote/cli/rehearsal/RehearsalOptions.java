@@ -115,7 +115,24 @@ final class RehearsalOptions {
       progress.reportStep("start each node with its files from " + directory.root());
       report = runElectionDay(deployment, workload, directory, stallTimeout, progress);
     }
-    output.printResult(report, formatReport(report, directory));
+    return printReport(
+        report,
+        report,
+        "Precomputation:  %s ms%n".formatted(report.precomputationMs()),
+        directory.getAddressesFile(),
+        directory.getArchiveDirectory());
+  }
+
+  /** Prints {@code jsonValue}, or {@code report} and {@code details}; returns the exit status. */
+  int printReport(
+      Object jsonValue,
+      RehearsalReport report,
+      String details,
+      Path auditedAddressesFile,
+      Path archiveDirectory) {
+    output.printResult(
+        jsonValue,
+        formatReport(report, details, omitsArchive ? auditedAddressesFile : archiveDirectory));
     report.failedChecks().forEach(failure -> output.printProgress("error: " + failure));
     return ExitStatus.of(report.failedChecks().isEmpty());
   }
@@ -155,8 +172,12 @@ final class RehearsalOptions {
   }
 
   StallTimeouts getStallTimeout(ClusterSizing sizing, Manifest manifest) {
+    return getStallTimeout(sizing.computeStallTimeout(), manifest);
+  }
+
+  StallTimeouts getStallTimeout(Duration defaultBase, Manifest manifest) {
     return stallTimeoutSeconds == null
-        ? StallTimeouts.createDefault(sizing.computeStallTimeout(), manifest)
+        ? StallTimeouts.createDefault(defaultBase, manifest)
         : StallTimeouts.createUniform(Duration.ofSeconds(stallTimeoutSeconds));
   }
 
@@ -175,7 +196,7 @@ final class RehearsalOptions {
         progress);
   }
 
-  private String formatReport(RehearsalReport report, ClusterDirectory directory) {
+  private String formatReport(RehearsalReport report, String details, Path auditedPath) {
     return """
         %s
         Outcome:         %s, %s ballots counted (%s invalid)
@@ -184,9 +205,8 @@ final class RehearsalOptions {
         Refused casts:   %s
         Shuffled by:     %s
         Cast latency:    p50 %s ms, p99 %s ms, max %s ms
-        Precomputation:  %s ms
         Close-to-tally:  %s ms
-
+        %s
         To repeat the audit:
           %s audit %s'%s' --election-id %s
         """
@@ -207,13 +227,11 @@ final class RehearsalOptions {
             report.castLatencyMs().p50(),
             report.castLatencyMs().p99(),
             report.castLatencyMs().max(),
-            report.precomputationMs(),
             report.closeToTallyMs(),
+            details,
             System.getProperty("mixvote.command", "mixvote"),
             omitsArchive ? "--addresses " : "",
-            (omitsArchive ? directory.getAddressesFile() : directory.getArchiveDirectory())
-                .toString()
-                .replace("'", "'\\''"),
+            auditedPath.toString().replace("'", "'\\''"),
             report.electionId());
   }
 }

@@ -10,6 +10,7 @@ import java.util.Set;
 import java.util.stream.Stream;
 import org.mixvote.common.Directories;
 import org.mixvote.common.DurableFiles;
+import org.mixvote.common.OperationLock;
 import org.mixvote.common.VerificationException;
 import org.mixvote.election.json.DocumentFiles;
 import org.mixvote.election.json.Json;

@@ -20,6 +20,7 @@ import org.mixvote.board.storage.DirectoryInUseException;
 import org.mixvote.common.Directories;
 import org.mixvote.common.DurableFiles;
 import org.mixvote.common.Hash;
+import org.mixvote.common.OperationLock;
 import org.mixvote.election.json.Json;
 import org.mixvote.election.manifest.Manifest;
 import org.mixvote.election.participant.Address;

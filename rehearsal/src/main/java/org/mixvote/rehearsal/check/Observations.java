@@ -4,6 +4,7 @@ import java.util.ArrayList;
 import java.util.IntSummaryStatistics;
 import java.util.List;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 import org.mixvote.audit.AuditReport;
 import org.mixvote.client.audit.AuditSummary;
 import org.mixvote.client.receipt.ReceiptStatus;
@@ -20,7 +21,7 @@ public record Observations(
     ReceiptAudit.Summary receipts,
     AuditReport audit) {
 
-  public RehearsalReport buildReport(long precomputationMs, long closeToTallyMs) {
+  public RehearsalReport buildReport(@Nullable Long precomputationMs, long closeToTallyMs) {
     AuditSummary result = AuditSummary.from(audit);
     return new RehearsalReport(
         manifest.getElectionId().toHex(),

@@ -2,6 +2,7 @@ package org.mixvote.rehearsal.check;
 
 import java.util.List;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 import org.mixvote.client.status.ElectionStatus.Node;
 import org.mixvote.election.result.NamedTally;
 
@@ -9,6 +10,7 @@ import org.mixvote.election.result.NamedTally;
  * The result of a rehearsal, in the shape of its JSON output. The outcome, the counts, the tally
  * and the shuffles come from the audit of the archive, never from the workload.
  *
+ * @param precomputationMs absent in a dress rehearsal, which may begin after it
  * @param failedChecks every way in which the election differed from a correct one
  */
 public record RehearsalReport(
@@ -21,7 +23,7 @@ public record RehearsalReport(
     ReceiptCounts receipts,
     long refusedCastCount,
     Latency castLatencyMs,
-    long precomputationMs,
+    @Nullable Long precomputationMs,
     long closeToTallyMs,
     List<Node> acceptedShuffles,
     List<Integer> cheatingMixerIndexes,

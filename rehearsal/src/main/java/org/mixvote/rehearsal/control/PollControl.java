@@ -1,7 +1,6 @@
 package org.mixvote.rehearsal.control;
 
 import java.io.IOException;
-import java.time.Instant;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
@@ -73,11 +72,7 @@ public final class PollControl {
         status ->
             hasClosed(status)
                 ? Optional.empty()
-                : Optional.of(
-                    "%s (board time %s)"
-                        .formatted(
-                            status.waiting().nextStep(),
-                            Instant.ofEpochMilli(status.boardTimeMs()))));
+                : Optional.of(StatusText.describeTimedWait(status)));
   }
 
   /** Returns the newest argument of {@link #scheduleClose} or {@link #postponeClose}. */
@@ -90,9 +85,7 @@ public final class PollControl {
         status ->
             status.phase().equals("finished")
                 ? Optional.empty()
-                : Optional.of(
-                    "%s (lease count %s)"
-                        .formatted(StatusText.describeWaiting(status), status.cascade().size())));
+                : Optional.of(StatusText.describeCount(status)));
   }
 
   private static boolean hasClosed(ElectionStatus status) {

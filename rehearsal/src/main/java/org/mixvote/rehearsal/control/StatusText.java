@@ -4,6 +4,7 @@ import static java.util.stream.Collectors.groupingBy;
 import static java.util.stream.Collectors.joining;
 import static java.util.stream.Collectors.mapping;
 
+import java.time.Instant;
 import java.util.Collection;
 import java.util.List;
 import java.util.TreeMap;
@@ -20,6 +21,17 @@ public final class StatusText {
         status.waiting().nodes().stream().map(ElectionStatus.Node::toTrustee).toList();
     return status.phase().replace('_', ' ')
         + (awaited.isEmpty() ? "" : ": waiting for " + formatNodes(awaited));
+  }
+
+  /** Describes a wait for the board's clock. The text changes with every tick. */
+  public static String describeTimedWait(ElectionStatus status) {
+    return "%s (board time %s)"
+        .formatted(status.waiting().nextStep(), Instant.ofEpochMilli(status.boardTimeMs()));
+  }
+
+  /** Describes a wait for trustees. The text changes with every lease. */
+  public static String describeCount(ElectionStatus status) {
+    return "%s (lease count %s)".formatted(describeWaiting(status), status.cascade().size());
   }
 
   /** Formats nodes as in "mixer 0, 3 and replica 2". */

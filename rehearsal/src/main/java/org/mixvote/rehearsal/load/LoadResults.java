@@ -51,6 +51,11 @@ public final class LoadResults {
     return Math.round(latencyMicros.getValueAtPercentile(percentile) / 100.0) / 10.0;
   }
 
+  /** Returns the number of rows that were refused because polls had closed. */
+  public int getLateRowCount() {
+    return rowsRefusedAsClosed.cardinality();
+  }
+
   /** Must follow the last outcome of a workload with a scheduled close. */
   void markLateRows() {
     plan = new RowPlan(plan.getWorkload(), rowsRefusedAsClosed::get);

@@ -1,25 +1,33 @@
 package org.mixvote.rehearsal.load;
 
 import static java.lang.foreign.ValueLayout.JAVA_BYTE;
+import static java.nio.file.StandardOpenOption.CREATE;
 import static java.nio.file.StandardOpenOption.DELETE_ON_CLOSE;
 import static java.nio.file.StandardOpenOption.READ;
+import static java.nio.file.StandardOpenOption.TRUNCATE_EXISTING;
 import static java.nio.file.StandardOpenOption.WRITE;
 
 import java.io.IOException;
 import java.lang.foreign.Arena;
 import java.lang.foreign.MemorySegment;
 import java.nio.channels.FileChannel;
+import java.nio.channels.FileChannel.MapMode;
 import java.nio.file.Files;
+import java.nio.file.OpenOption;
 import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import org.mixvote.common.ByteReader;
 import org.mixvote.common.ByteWriter;
+import org.mixvote.common.DurableFiles;
 import org.mixvote.common.Hash;
+import org.mixvote.common.MalformedDataException;
 import org.mixvote.crypto.ballot.Ballot;
 import org.mixvote.crypto.ballot.BallotBatchBuilder;
 import org.mixvote.crypto.ballot.BallotContext;
@@ -27,11 +35,11 @@ import org.mixvote.crypto.credential.CredentialKey;
 import org.mixvote.election.entry.BallotEntry;
 import org.mixvote.math.Parallelism;
 import org.mixvote.math.Point;
-import org.mixvote.rehearsal.setup.RehearsalElection;
+import org.mixvote.rehearsal.setup.VoterCredentials;
 
 /**
  * Every ballot of a workload, built in vectorized batches before the clock starts, because voters'
- * devices do that work in a real election. The bytes live in a mapped temporary file.
+ * devices do that work in a real election. The bytes live in a mapped file.
  */
 public final class PrebuiltBallots {
   private static final int BATCH_SIZE = 32_768;
@@ -39,30 +47,61 @@ public final class PrebuiltBallots {
   private final RowPlan plan;
   private final MemorySegment storage;
 
-  private PrebuiltBallots(RowPlan plan, Path directory) throws IOException {
+  private PrebuiltBallots(RowPlan plan, Path file, MapMode mode, OpenOption... options)
+      throws IOException {
     this.plan = plan;
     long byteCount = (long) plan.getWorkload().getRowCount() * Ballot.BYTE_COUNT;
-    Path file = Files.createTempFile(directory, "ballots", ".tmp");
-    try (FileChannel channel = FileChannel.open(file, READ, WRITE, DELETE_ON_CLOSE)) {
-      storage = channel.map(FileChannel.MapMode.READ_WRITE, 0, byteCount, Arena.ofAuto());
+    try (FileChannel channel = FileChannel.open(file, options)) {
+      if (mode.equals(MapMode.READ_ONLY) && channel.size() != byteCount) {
+        throw new MalformedDataException(
+            "%s has %s bytes, expected %s".formatted(file, channel.size(), byteCount));
+      }
+      storage = channel.map(mode, 0, byteCount, Arena.ofAuto());
     }
   }
 
   public static PrebuiltBallots buildBallots(
-      RowPlan plan, RehearsalElection election, BallotContext context, Path temporaryDirectory)
+      RowPlan plan, VoterCredentials credentials, BallotContext context, Path temporaryDirectory)
       throws IOException {
-    PrebuiltBallots ballots = new PrebuiltBallots(plan, temporaryDirectory);
+    Path file = Files.createTempFile(temporaryDirectory, "ballots", ".tmp");
+    PrebuiltBallots ballots =
+        new PrebuiltBallots(plan, file, MapMode.READ_WRITE, READ, WRITE, DELETE_ON_CLOSE);
+    ballots.buildChains(credentials, context);
+    return ballots;
+  }
+
+  /** Builds the ballots in {@code file}, which exists only once they are complete and durable. */
+  public static PrebuiltBallots createFile(
+      RowPlan plan, VoterCredentials credentials, BallotContext context, Path file)
+      throws IOException {
+    Path temporaryFile = file.resolveSibling("ballots" + DurableFiles.TEMPORARY_SUFFIX);
+    PrebuiltBallots ballots =
+        new PrebuiltBallots(
+            plan, temporaryFile, MapMode.READ_WRITE, READ, WRITE, CREATE, TRUNCATE_EXISTING);
+    ballots.buildChains(credentials, context);
+    ballots.storage.force();
+    DurableFiles.syncPath(temporaryFile);
+    Files.move(temporaryFile, file, StandardCopyOption.ATOMIC_MOVE);
+    DurableFiles.syncDirectory(Objects.requireNonNull(file.toAbsolutePath().getParent()));
+    return ballots;
+  }
+
+  /** Opens the result of {@link #createFile} for the same {@code plan}. */
+  public static PrebuiltBallots openFile(RowPlan plan, Path file) throws IOException {
+    return new PrebuiltBallots(plan, file, MapMode.READ_ONLY, READ);
+  }
+
+  private void buildChains(VoterCredentials credentials, BallotContext context) {
     // A revote names the hash of the ballot it replaces, so chain depths are built in order.
     int[] depths = computeChainDepths(plan);
     int[] rows = RowPlan.sortRows(plan.streamCastRows(), row -> depths[row]);
     int start = 0;
     for (int end = 1; end <= rows.length; end++) {
       if (end == rows.length || depths[rows[end]] != depths[rows[start]]) {
-        ballots.buildBatches(Arrays.copyOfRange(rows, start, end), election, context);
+        buildBatches(Arrays.copyOfRange(rows, start, end), credentials, context);
         start = end;
       }
     }
-    return ballots;
   }
 
   public Ballot getBallot(int castRow) {
@@ -78,30 +117,31 @@ public final class PrebuiltBallots {
   }
 
   /** Runs the batches in parallel, because the encoding and hashing within one are serial. */
-  private void buildBatches(int[] rows, RehearsalElection election, BallotContext context) {
+  private void buildBatches(int[] rows, VoterCredentials credentials, BallotContext context) {
     Parallelism.forEachIndex(
         Math.ceilDiv(rows.length, BATCH_SIZE),
         index -> {
           int start = index * BATCH_SIZE;
           int end = Math.min(rows.length, start + BATCH_SIZE);
-          buildBatch(Arrays.copyOfRange(rows, start, end), election, context);
+          buildBatch(Arrays.copyOfRange(rows, start, end), credentials, context);
         });
   }
 
-  private void buildBatch(int[] rows, RehearsalElection election, BallotContext context) {
+  private void buildBatch(int[] rows, VoterCredentials credentials, BallotContext context) {
     int[] voters = Arrays.stream(rows).map(plan.getWorkload()::getVoter).toArray();
     List<CredentialKey> keys =
-        CredentialKey.deriveAll(election.manifest().getNonce(), voters, election::deriveCodes);
+        CredentialKey.deriveAll(
+            credentials.manifest().getNonce(), voters, credentials::deriveCodes);
     Map<List<Integer>, Point> plaintexts = new HashMap<>();
     List<BallotBatchBuilder.Request> requests = new ArrayList<>();
     for (int index = 0; index < rows.length; index++) {
       Point plaintext =
           plaintexts.computeIfAbsent(
               plan.getWorkload().getAnswers(rows[index]),
-              election.manifest().getAnswerCodec()::encode);
+              credentials.manifest().getAnswerCodec()::encode);
       int reissueCount = plan.getReissueCount(rows[index]);
       CredentialKey key =
-          reissueCount == 0 ? keys.get(index) : election.deriveKey(voters[index], reissueCount);
+          reissueCount == 0 ? keys.get(index) : credentials.deriveKey(voters[index], reissueCount);
       requests.add(
           new BallotBatchBuilder.Request(
               voters[index], key, plaintext, findReplacedHash(rows[index])));

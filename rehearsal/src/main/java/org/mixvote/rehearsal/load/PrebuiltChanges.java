@@ -10,7 +10,7 @@ import org.mixvote.election.entry.RollChangeEntry;
 import org.mixvote.election.manifest.Manifest;
 import org.mixvote.math.Parallelism;
 import org.mixvote.math.Point;
-import org.mixvote.rehearsal.setup.RehearsalElection;
+import org.mixvote.rehearsal.setup.VoterCredentials;
 import org.mixvote.rehearsal.workload.Action;
 
 /** The entry of every {@code revoke} and {@code reissue} row, signed before the clock starts. */
@@ -18,27 +18,27 @@ public final class PrebuiltChanges {
   private final int[] rows;
   private final List<byte[]> entries;
 
-  public PrebuiltChanges(RowPlan plan, RehearsalElection election) {
+  public PrebuiltChanges(RowPlan plan, VoterCredentials credentials) {
     rows = plan.streamChangeRows().toArray();
     entries =
         Parallelism.mapIndexes(
-            rows.length, index -> signChange(plan, election, rows[index]).toEntry());
+            rows.length, index -> signChange(plan, credentials, rows[index]).toEntry());
   }
 
   byte[] getEntry(int changeRow) {
     return entries.get(Arrays.binarySearch(rows, changeRow));
   }
 
-  private static RollChangeEntry signChange(RowPlan plan, RehearsalElection election, int row) {
-    Manifest manifest = election.manifest();
+  private static RollChangeEntry signChange(RowPlan plan, VoterCredentials credentials, int row) {
+    Manifest manifest = credentials.manifest();
     int voter = plan.getWorkload().getVoter(row);
     Point key =
-        Point.decode(election.deriveKey(voter, plan.getReissueCount(row)).getPublicKeyBytes());
+        Point.decode(credentials.deriveKey(voter, plan.getReissueCount(row)).getPublicKeyBytes());
     if (plan.getWorkload().getAction(row) == Action.REISSUE) {
       return new ReissueEntry(
           voter,
           key,
-          election.registrars().stream()
+          credentials.registrars().stream()
               .map(registrar -> registrar.signReissue(manifest, voter, key))
               .toList());
     }
@@ -50,7 +50,7 @@ public final class PrebuiltChanges {
         voter,
         key,
         reason,
-        election.registrars().stream()
+        credentials.registrars().stream()
             .map(registrar -> registrar.signRevocation(manifest, voter, key, reason))
             .toList());
   }

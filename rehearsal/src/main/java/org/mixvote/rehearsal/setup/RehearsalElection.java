@@ -11,7 +11,6 @@ import org.mixvote.administration.draft.ElectionDraft;
 import org.mixvote.administration.registrar.Registrar;
 import org.mixvote.administration.registrar.Registrar.SignedRoll;
 import org.mixvote.common.Hash;
-import org.mixvote.crypto.credential.CredentialKey;
 import org.mixvote.crypto.credential.RollPart;
 import org.mixvote.crypto.credential.VoterCode;
 import org.mixvote.election.manifest.CascadeSettings;
@@ -27,7 +26,6 @@ import org.mixvote.election.participant.Identity;
 import org.mixvote.election.participant.KeyFile;
 import org.mixvote.election.participant.Role;
 import org.mixvote.election.participant.TrusteeId;
-import org.mixvote.math.Point;
 import org.mixvote.rehearsal.workload.WorkloadElection;
 
 /** An election marked as a rehearsal, with every party's key in this process. */
@@ -107,21 +105,11 @@ public record RehearsalElection(
 
   /** Returns the codes that the voter at {@code rollIndex} received, one from each registrar. */
   public List<VoterCode> deriveCodes(int rollIndex) {
-    return registrars.stream().map(registrar -> registrar.deriveCode(rollIndex)).toList();
+    return getCredentials().deriveCodes(rollIndex);
   }
 
-  /** Returns the key of the voter at {@code rollIndex} after {@code reissueCount} reissues. */
-  public CredentialKey deriveKey(int rollIndex, int reissueCount) {
-    if (reissueCount == 0) {
-      return CredentialKey.derive(manifest.getNonce(), rollIndex, deriveCodes(rollIndex));
-    }
-    Point replacedKey = Point.decode(deriveKey(rollIndex, reissueCount - 1).getPublicKeyBytes());
-    return CredentialKey.derive(
-        manifest.getNonce(),
-        rollIndex,
-        registrars.stream()
-            .map(registrar -> registrar.deriveReissuedCode(rollIndex, replacedKey))
-            .toList());
+  public VoterCredentials getCredentials() {
+    return new VoterCredentials(manifest, registrars);
   }
 
   public static ElectionDraft.Rules createRules(

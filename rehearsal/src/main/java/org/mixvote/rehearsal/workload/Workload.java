@@ -1,9 +1,11 @@
 package org.mixvote.rehearsal.workload;
 
+import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
 import java.util.stream.IntStream;
+import org.mixvote.common.Hash;
 
 /** One election day: the election and the voters' actions, as packed columns in file order. */
 public final class Workload {
@@ -19,12 +21,28 @@ public final class Workload {
   private final Action[] actions;
   private final byte[] answers;
 
-  private Workload(WorkloadElection election, Builder builder) {
+  private Workload(
+      WorkloadElection election, int[] timesMs, int[] voters, Action[] actions, byte[] answers) {
     this.election = election;
-    timesMs = builder.timesMs;
-    voters = builder.voters;
-    actions = builder.actions;
-    answers = builder.answers;
+    this.timesMs = timesMs;
+    this.voters = voters;
+    this.actions = actions;
+    this.answers = answers;
+  }
+
+  /** Returns the same rows in {@code newElection}, which must have the same questions. */
+  public Workload withElection(WorkloadElection newElection) {
+    return new Workload(newElection, timesMs, voters, actions, answers);
+  }
+
+  /** Hashes each row's voter, action and answers, which determine its entry's content. */
+  @SuppressWarnings("EnumOrdinal")
+  public Hash computeRowHash() {
+    ByteBuffer columns = ByteBuffer.allocate(voters.length * (Integer.BYTES + 1));
+    for (int rowIndex = 0; rowIndex < voters.length; rowIndex++) {
+      columns.putInt(voters[rowIndex]).put((byte) actions[rowIndex].ordinal());
+    }
+    return Hash.compute(columns.array(), answers);
   }
 
   public WorkloadElection getElection() {
@@ -94,7 +112,7 @@ public final class Workload {
 
     Workload build(WorkloadElection election) {
       resizeColumns(rowCount);
-      return new Workload(election, this);
+      return new Workload(election, timesMs, voters, actions, answers);
     }
 
     private void resizeColumns(int capacity) {

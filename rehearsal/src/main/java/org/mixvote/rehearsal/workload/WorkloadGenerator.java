@@ -23,18 +23,26 @@ public final class WorkloadGenerator {
   private static final double BLANK_PROBABILITY = 0.03;
   private static final int VOTERS_PER_LATE_CAST = 1000;
 
+  private final WorkloadElection election;
+  private final List<WorkloadQuestion> questions;
   private final SplittableRandom random;
   private final int[] arrivalOrder;
+  private final int[] latestCastTimesMs;
   private final byte[] firstAnswers;
   private final byte[] latestAnswers;
   private final double meanIntervalMs;
-  private final Workload.Builder builder = new Workload.Builder(QUESTIONS.size());
+  private final Workload.Builder builder;
   private double timeMs;
 
-  private WorkloadGenerator(int voterCount, int rowsPerSecond, long seed) {
+  private WorkloadGenerator(WorkloadElection election, int rowsPerSecond, long seed) {
+    this.election = election;
+    questions = election.questions();
+    builder = new Workload.Builder(questions.size());
+    int voterCount = election.rollSize();
     random = new SplittableRandom(seed);
     meanIntervalMs = 1000.0 / rowsPerSecond;
-    firstAnswers = new byte[voterCount * QUESTIONS.size()];
+    latestCastTimesMs = new int[voterCount];
+    firstAnswers = new byte[voterCount * questions.size()];
     latestAnswers = new byte[firstAnswers.length];
     arrivalOrder = new int[voterCount];
     for (int voter = 0; voter < voterCount; voter++) {
@@ -46,7 +54,16 @@ public final class WorkloadGenerator {
 
   /** Returns the workload that {@code seed} determines. */
   public static Workload generateWorkload(int voterCount, int rowsPerSecond, long seed) {
-    return new WorkloadGenerator(voterCount, rowsPerSecond, seed).generateRows();
+    return generateWorkload(
+        new WorkloadElection(voterCount, true, 0, false, 0, QUESTIONS), rowsPerSecond, seed);
+  }
+
+  /**
+   * Returns a workload for {@code election}, whose close time becomes that of the last timely row.
+   * With a scheduled close, it has no late casts.
+   */
+  public static Workload generateWorkload(WorkloadElection election, int rowsPerSecond, long seed) {
+    return new WorkloadGenerator(election, rowsPerSecond, seed).generateRows();
   }
 
   /** Returns 0 for blank, or a choice index plus 1. */
@@ -61,10 +78,10 @@ public final class WorkloadGenerator {
     for (int arrivedCount = 1; arrivedCount <= voterCount; arrivedCount++) {
       int voter = arrivalOrder[arrivedCount - 1];
       addCast(voter);
-      int offset = voter * QUESTIONS.size();
-      System.arraycopy(latestAnswers, offset, firstAnswers, offset, QUESTIONS.size());
+      int offset = voter * questions.size();
+      System.arraycopy(latestAnswers, offset, firstAnswers, offset, questions.size());
       if (random.nextDouble() < REVOTE_PROBABILITY) {
-        addCast(chooseSkewedVoter(arrivedCount));
+        addRevote(chooseSkewedVoter(arrivedCount));
       }
       if (random.nextDouble() < RETRY_PROBABILITY) {
         addRow(voter, Action.RETRY, latestAnswers);
@@ -75,10 +92,19 @@ public final class WorkloadGenerator {
     }
     int closeTimeMs = Math.toIntExact((long) timeMs + 1);
     timeMs = closeTimeMs;
-    for (int index = 0; index < Math.ceilDiv(voterCount, VOTERS_PER_LATE_CAST); index++) {
+    int lateCastCount =
+        election.scheduledClose() ? 0 : Math.ceilDiv(voterCount, VOTERS_PER_LATE_CAST);
+    for (int index = 0; index < lateCastCount; index++) {
       addCast(random.nextInt(voterCount));
     }
-    return builder.build(new WorkloadElection(voterCount, true, closeTimeMs, false, 0, QUESTIONS));
+    return builder.build(
+        new WorkloadElection(
+            voterCount,
+            election.revotingAllowed(),
+            closeTimeMs,
+            election.scheduledClose(),
+            election.revoteIntervalMs(),
+            questions));
   }
 
   /** Chooses by a power law: the earliest hundredth of the voters gets a tenth of the choices. */
@@ -86,19 +112,27 @@ public final class WorkloadGenerator {
     return arrivalOrder[(int) (arrivedCount * Math.pow(random.nextDouble(), 2))];
   }
 
+  /** Omits a revote that the board could delay, whose latency would be the revote interval. */
+  private void addRevote(int voter) {
+    if (timeMs - latestCastTimesMs[voter] >= 2 * election.revoteIntervalMs()) {
+      addCast(voter);
+    }
+  }
+
   private void addCast(int voter) {
-    for (int questionIndex = 0; questionIndex < QUESTIONS.size(); questionIndex++) {
-      int choiceCount = QUESTIONS.get(questionIndex).choices().size();
-      latestAnswers[voter * QUESTIONS.size() + questionIndex] =
+    for (int questionIndex = 0; questionIndex < questions.size(); questionIndex++) {
+      int choiceCount = questions.get(questionIndex).choices().size();
+      latestAnswers[voter * questions.size() + questionIndex] =
           (byte) chooseAnswer(random, choiceCount);
     }
     addRow(voter, Action.CAST, latestAnswers);
+    latestCastTimesMs[voter] = (int) timeMs;
   }
 
   private void addRow(int voter, Action action, byte[] answersByVoter) {
     timeMs += meanIntervalMs * random.nextExponential();
-    int offset = voter * QUESTIONS.size();
-    byte[] answers = Arrays.copyOfRange(answersByVoter, offset, offset + QUESTIONS.size());
+    int offset = voter * questions.size();
+    byte[] answers = Arrays.copyOfRange(answersByVoter, offset, offset + questions.size());
     builder.addRow((int) timeMs, voter, action, answers);
   }
 }

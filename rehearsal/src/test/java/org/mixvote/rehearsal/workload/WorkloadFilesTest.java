@@ -13,6 +13,8 @@ import static org.mixvote.rehearsal.workload.TestWorkloads.HEADER;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
@@ -156,5 +158,31 @@ class WorkloadFilesTest {
                         workload.getAction(row),
                         workload.getAnswers(row)))
         .toList();
+  }
+
+  @Test
+  void generatesNoRevoteWithinTheRevoteInterval() {
+    WorkloadElection election =
+        new WorkloadElection(
+            5000,
+            true,
+            0,
+            true,
+            10_000,
+            List.of(new WorkloadElection.WorkloadQuestion("a", List.of("b"))));
+    Workload workload = WorkloadGenerator.generateWorkload(election, 100, 3);
+    Map<Integer, Integer> castTimesMs = new HashMap<>();
+    List<Integer> intervalsMs = new ArrayList<>();
+    for (int rowIndex = 0; rowIndex < workload.getRowCount(); rowIndex++) {
+      int timeMs = workload.getTimeMs(rowIndex);
+      if (workload.getAction(rowIndex) == Action.CAST) {
+        Integer previousTimeMs = castTimesMs.put(workload.getVoter(rowIndex), timeMs);
+        if (previousTimeMs != null) {
+          intervalsMs.add(timeMs - previousTimeMs);
+        }
+      }
+    }
+    assertThat(castTimesMs).hasSize(5000);
+    assertThat(intervalsMs).isNotEmpty().allMatch(intervalMs -> intervalMs > 10_000);
   }
 }

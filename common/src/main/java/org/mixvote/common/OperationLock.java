@@ -1,4 +1,4 @@
-package org.mixvote.node.backup;
+package org.mixvote.common;
 
 import java.io.Closeable;
 import java.io.IOException;
@@ -8,12 +8,12 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 
-/** Excludes a second backup or restore of one data directory. */
-final class OperationLock {
+/** Excludes a second run of one operation on one directory. */
+public final class OperationLock {
   private OperationLock() {}
 
   /** Locks {@code lockFile} until the result is closed. The holder may delete the file last. */
-  static Closeable acquireLock(Path lockFile, String operation) throws IOException {
+  public static Closeable acquireLock(Path lockFile, String operation) throws IOException {
     FileChannel channel =
         FileChannel.open(lockFile, StandardOpenOption.CREATE, StandardOpenOption.WRITE);
     try {

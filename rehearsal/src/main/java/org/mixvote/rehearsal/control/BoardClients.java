@@ -1,0 +1,128 @@
+package org.mixvote.rehearsal.control;
+
+import io.vertx.core.Vertx;
+import java.io.IOException;
+import java.net.URI;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import org.mixvote.audit.AuditReport;
+import org.mixvote.client.archive.ArchiveWriter;
+import org.mixvote.client.audit.Audit;
+import org.mixvote.client.board.BoardConnection;
+import org.mixvote.client.board.BoardSource;
+import org.mixvote.client.voting.VoterClient;
+import org.mixvote.crypto.ballot.Ballot;
+import org.mixvote.crypto.ballot.BallotContext;
+import org.mixvote.election.manifest.Manifest;
+import org.mixvote.rehearsal.check.ReceiptAudit;
+import org.mixvote.rehearsal.load.History;
+import org.mixvote.rehearsal.load.LoadGenerator;
+import org.mixvote.rehearsal.load.LoadResults;
+import org.mixvote.rehearsal.load.PrebuiltBallots;
+import org.mixvote.rehearsal.load.PrebuiltChanges;
+import org.mixvote.rehearsal.load.RowPlan;
+import org.mixvote.transport.Futures;
+import org.mixvote.transport.VertxFactory;
+
+/** A rehearsal's connections to the replicas' public listeners. It holds no key. */
+public final class BoardClients implements AutoCloseable {
+  private static final Duration CAST_TIMEOUT = Duration.ofSeconds(60);
+
+  /**
+   * The count is odd: each endpoint takes two contexts, and would otherwise skip half the loops.
+   */
+  private final Vertx vertx =
+      VertxFactory.createVertx((Runtime.getRuntime().availableProcessors() / 2) | 1);
+
+  private final Manifest manifest;
+  private final Duration stallTimeout;
+  private final Progress progress;
+  private final VoterClient client;
+  private final BoardConnection board;
+  private final BoardMonitor monitor;
+
+  public BoardClients(
+      Manifest manifest, List<URI> urls, StallTimeouts stallTimeouts, Progress progress) {
+    this.manifest = manifest;
+    this.stallTimeout = stallTimeouts.base();
+    this.progress = progress;
+    client = VoterClient.connect(vertx, manifest, urls);
+    board = BoardConnection.connectPublic(vertx, manifest, urls);
+    monitor = new BoardMonitor(vertx, urls, stallTimeouts, progress);
+  }
+
+  public Vertx getVertx() {
+    return vertx;
+  }
+
+  public VoterClient getVoterClient() {
+    return client;
+  }
+
+  public BoardMonitor getMonitor() {
+    return monitor;
+  }
+
+  public CompletableFuture<?> submitEntry(byte[] entry) {
+    return board.submitEntry(entry, stallTimeout);
+  }
+
+  /** Replicas state the election key only once polls have opened. */
+  public BallotContext fetchBallotContext() throws IOException {
+    return Futures.await(client.fetchBallotContext(stallTimeout));
+  }
+
+  /** Creates a generator that passes each ballot to {@code ballotListener} as it is cast. */
+  public LoadGenerator createLoad(
+      RowPlan plan,
+      PrebuiltBallots ballots,
+      PrebuiltChanges changes,
+      History history,
+      Consumer<Ballot> ballotListener) {
+    return new LoadGenerator(
+        plan,
+        ballots,
+        (ballot, attempts, statements) -> {
+          ballotListener.accept(ballot);
+          return client.castBallot(ballot, CAST_TIMEOUT, attempts, statements);
+        },
+        changes,
+        entry -> board.submitEntry(entry, CAST_TIMEOUT),
+        history,
+        stallTimeout,
+        progress);
+  }
+
+  public ReceiptAudit.Summary checkReceipts(LoadResults results, History history)
+      throws IOException {
+    progress.reportStep("checking every receipt");
+    return new ReceiptAudit(client, manifest, stallTimeout, progress)
+        .checkReceipts(results.getPlan(), results, history);
+  }
+
+  /** Audits a copy in {@code archiveDirectory} or, without one, the replicas directly. */
+  public AuditReport auditBoard(Optional<Path> archiveDirectory) throws IOException {
+    if (archiveDirectory.isEmpty()) {
+      progress.reportStep("auditing the replicas' board");
+      return Audit.auditBoard(board.getSource(), manifest.getElectionId(), progress::reportCount);
+    }
+    progress.reportStep("archiving the board");
+    ArchiveWriter.writeArchive(
+        board.getSource(), manifest.getElectionId(), archiveDirectory.get(), progress::reportCount);
+    progress.reportStep("auditing the archive");
+    try (BoardSource archive = BoardSource.openDirectory(archiveDirectory.get())) {
+      return Audit.auditBoard(archive, manifest.getElectionId(), progress::reportCount);
+    }
+  }
+
+  @Override
+  public void close() {
+    client.close();
+    board.close();
+    vertx.close();
+  }
+}
