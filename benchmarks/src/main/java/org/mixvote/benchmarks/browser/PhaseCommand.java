@@ -159,7 +159,7 @@ final class PhaseCommand implements Callable<Integer> {
   private void planArrivals(BallotStore ballots) {
     int phaseSeconds = stepSeconds * voterRates.size();
     int[] savedIndexes = ballots.listAcknowledgedIndexes();
-    if (checkerRate > 0 && savedIndexes.length == 0) {
+    if (computeShare(checkerRate * phaseSeconds) > 0 && savedIndexes.length == 0) {
       throw new IllegalArgumentException("--checkers needs an earlier phase that saved ballots");
     }
     for (int step = 0; step < voterRates.size(); step++) {
