@@ -5,12 +5,14 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.IOException;
 import java.time.Duration;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.UnaryOperator;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.mixvote.board.blob.BlobStore;
@@ -22,6 +24,7 @@ import org.mixvote.tlog.blob.MemoryBlob;
 import org.mixvote.transport.Futures;
 import org.mixvote.transport.http.HttpStatusException;
 import org.mixvote.transport.http.Response;
+import org.mixvote.transport.http.RouteHandler;
 import org.mixvote.trustee.relay.Announcements;
 import org.mixvote.trustee.relay.BlobRelay;
 import org.mixvote.trustee.relay.RelayAssignment;
@@ -165,6 +168,21 @@ class EarlyRelayTest extends RelayFixture {
       assertReceived(mixer);
     }
     assertThat(successorChunks).isEmpty();
+  }
+
+  @Test
+  void successorGetsItsInputFromTheHolderWhileEveryRelayStalls() throws IOException {
+    Map<TrusteeId, UnaryOperator<RouteHandler>> faults = new HashMap<>();
+    for (TrusteeId trustee : election.getManifest().getTrustees()) {
+      faults.put(
+          trustee, honest -> trustee.equals(HOLDER) ? honest : _ -> new CompletableFuture<>());
+    }
+    startRelays(faults);
+
+    getRelay(HOLDER).sendAhead(driver.getLease().inputHash(), OUTPUT);
+
+    assertThat(getRelay(NEXT_HOLDER).getAnnouncements(driver.getLease()).awaitOutput()).isPresent();
+    assertReceived(getRelay(NEXT_HOLDER));
   }
 
   @Test

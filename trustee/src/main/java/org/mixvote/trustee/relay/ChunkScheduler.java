@@ -39,9 +39,6 @@ final class ChunkScheduler {
    */
   private static final int TOTAL_WINDOW_SIZE = 110;
 
-  /** 5 MB fill 1 Gbit/s at a round trip of 40 ms. */
-  static final int DIRECT_WINDOW_SIZE = 14;
-
   private static final int MAXIMUM_WINDOW_SIZE = RelayPeers.MAXIMUM_CONNECTION_COUNT / 2;
   static final int FALLBACK_WINDOW_SIZE = 4;
   private static final int HEDGE_LATENCY_FACTOR = 3;
@@ -230,21 +227,13 @@ final class ChunkScheduler {
   }
 
   private void fillWindow(QueueKey key) {
-    int windowSize = getWindowSize(key);
+    int windowSize = key.isFallback() ? FALLBACK_WINDOW_SIZE : stripeWindowSize;
     Queue<Download> queue = getQueue(key);
     while (!queue.isEmpty()
         && activeRequests.stream().filter(request -> request.key().equals(key)).count()
             < windowSize) {
       startRequest(key, queue.remove());
     }
-  }
-
-  private int getWindowSize(QueueKey key) {
-    if (key.isFallback()) {
-      return FALLBACK_WINDOW_SIZE;
-    }
-    boolean isDirect = key.source().equals(plan.getHolder()) && plan.isSuccessor(context.self());
-    return isDirect ? DIRECT_WINDOW_SIZE : stripeWindowSize;
   }
 
   private void startRequest(QueueKey key, Download download) {
@@ -296,10 +285,6 @@ final class ChunkScheduler {
     QueueKey key = request.key();
 
     long nowNanos = System.nanoTime();
-    if (key.source().equals(plan.getHolder())) {
-      Download download = request.download();
-      context.peers().sendReceipt(key.source(), download.descriptor(), download.chunkIndex());
-    }
     if (!key.isFallback()) {
       latenciesNanos.merge(
           key.source(),

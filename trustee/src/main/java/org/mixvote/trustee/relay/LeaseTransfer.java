@@ -34,8 +34,8 @@ final class LeaseTransfer {
   private static final Logger LOGGER = LoggerFactory.getLogger(LeaseTransfer.class);
   private static final int CHECKS_PER_HEDGE_DELAY = 25;
 
-  /** The holder's chunks in flight: 22 MB, over which TCP keeps 1 Gbit/s busy. */
-  private static final int PACING_WINDOW_SIZE = 40;
+  /** The holder's chunks in flight: on busy machines, a receipt comes after 300 ms. */
+  private static final int PACING_WINDOW_SIZE = 72;
 
   private final RelayContext context;
   private final TrusteeId holder;
@@ -56,7 +56,7 @@ final class LeaseTransfer {
 
   private record Recipient(TrusteeId trustee, Hash blobId) {}
 
-  private record Stripes(StripePlan plan, ChunkScheduler scheduler, long timerId) {}
+  private record Stripes(StripePlan plan, ChunkScheduler scheduler, ChunkRace race, long timerId) {}
 
   LeaseTransfer(
       RelayContext context,
@@ -192,8 +192,13 @@ final class LeaseTransfer {
         servedChunks.computeIfAbsent(new Recipient(requester, blobId), _ -> new BitSet());
     int index = (int) chunkIndex;
     int sequenceNumber = getFirstSequenceNumber(blob.descriptor()) + index;
+    boolean isRaced =
+        holder.equals(context.self())
+            && getPlan().isSuccessor(requester)
+            && servedIndexes.cardinality() < getPlan().getRacedChunkLimit();
     if (chunkIndex >= blob.descriptor().getChunkCount()
-        || !getPlan().listSources(requester, sequenceNumber).contains(context.self())) {
+        || !(isRaced
+            || getPlan().listSources(requester, sequenceNumber).contains(context.self()))) {
       throw new HttpStatusException(
           403,
           "wrong_relay",
@@ -204,13 +209,12 @@ final class LeaseTransfer {
           403, "repeated_request", "%s has already requested chunk %s".formatted(requester, index));
     }
     servedIndexes.set(index);
+    // A raced chunk follows the last chunk of its blob.
+    int priority =
+        isRaced ? sequenceNumber - index + blob.descriptor().getChunkCount() - 1 : sequenceNumber;
     return holder.equals(context.self())
         ? pacer
-            .awaitRelease(
-                requester,
-                sequenceNumber,
-                getPlan().getPriority(requester, sequenceNumber),
-                getRecipientLimit(requester))
+            .awaitRelease(requester, sequenceNumber, priority, getRecipientLimit(requester))
             .thenRun(fallbackGate::recordSentChunk)
             .thenCompose(_ -> blob.chunks().apply(index))
         : blob.chunks().apply(index);
@@ -250,7 +254,7 @@ final class LeaseTransfer {
   private int getRecipientLimit(TrusteeId recipient) {
     int share = Math.ceilDiv(PACING_WINDOW_SIZE, getPlan().getRelays().size());
     return getPlan().isSuccessor(recipient)
-        ? ChunkScheduler.DIRECT_WINDOW_SIZE
+        ? ChunkRace.WINDOW_SIZE
         : Math.max(ChunkScheduler.FALLBACK_WINDOW_SIZE, 2 * share);
   }
 
@@ -259,8 +263,7 @@ final class LeaseTransfer {
   }
 
   private Stripes startStripes(RelayAssignment assignment) {
-    StripePlan plan =
-        new StripePlan(context.manifest(), holder, assignment, countChunks(shapes.getFirst()));
+    StripePlan plan = new StripePlan(context.manifest(), holder, assignment);
     ChunkScheduler scheduler = new ChunkScheduler(context, plan, suspendedRelays);
     long intervalMs =
         Math.ceilDiv(context.getMinimumHedgeDelay().toMillis(), CHECKS_PER_HEDGE_DELAY);
@@ -273,7 +276,7 @@ final class LeaseTransfer {
                   scheduler.hedgeSlowRequests();
                   pacer.releaseChunks();
                 });
-    return new Stripes(plan, scheduler, timerId);
+    return new Stripes(plan, scheduler, new ChunkRace(context, plan), timerId);
   }
 
   private synchronized Optional<RelayedBlob> admitBlob(
@@ -319,6 +322,9 @@ final class LeaseTransfer {
             .orElseThrow()
             .scheduler()
             .downloadChunks(descriptor, getFirstSequenceNumber(descriptor));
+    if (getPlan().isSuccessor(context.self())) {
+      stripes.orElseThrow().race().addBlob(descriptor, chunks);
+    }
     long startNanos = System.nanoTime();
     var _ =
         CompletableFuture.allOf(chunks.toArray(CompletableFuture<?>[]::new))

@@ -58,13 +58,13 @@ final class RelayPeers implements AutoCloseable {
   CompletableFuture<Response> requestChunk(
       TrusteeId peer, TrusteeId holder, BlobDescriptor descriptor, int chunkIndex) {
     String path = getChunkPath(holder, descriptor, chunkIndex);
-    return getEndpoint(peer).get(path, descriptor.getChunkByteCount(chunkIndex), REQUEST_TIMEOUT);
-  }
-
-  /** Tells the holder that a chunk has arrived. A lost receipt only delays another chunk. */
-  void sendReceipt(TrusteeId holder, BlobDescriptor descriptor, int chunkIndex) {
-    String path = getChunkPath(holder, descriptor, chunkIndex) + RECEIPT_SUFFIX;
-    var _ = getEndpoint(holder).post(path, new byte[0], 0, REQUEST_TIMEOUT);
+    CompletableFuture<Response> response =
+        getEndpoint(peer).get(path, descriptor.getChunkByteCount(chunkIndex), REQUEST_TIMEOUT);
+    if (peer.equals(holder)) {
+      // At once, or it would queue behind the chunk's copies. A lost one only delays another chunk.
+      var _ = response.thenRun(() -> sendReceipt(holder, path));
+    }
+    return response;
   }
 
   CompletableFuture<?> sendPadding(TrusteeId peer, byte[] padding) {
@@ -74,6 +74,10 @@ final class RelayPeers implements AutoCloseable {
   @Override
   public void close() {
     endpoints.values().forEach(HttpEndpoint::close);
+  }
+
+  private void sendReceipt(TrusteeId holder, String chunkPath) {
+    var _ = getEndpoint(holder).post(chunkPath + RECEIPT_SUFFIX, new byte[0], 0, REQUEST_TIMEOUT);
   }
 
   private String getChunkPath(TrusteeId holder, BlobDescriptor descriptor, int chunkIndex) {

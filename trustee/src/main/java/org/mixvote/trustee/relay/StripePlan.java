@@ -24,21 +24,21 @@ public final class StripePlan {
   /** If a third of the mixers are skipped, a ninth of their chunks have no substitute. */
   private static final int SUBSTITUTE_COUNT = 2;
 
+  /** The chunks that are still on their way when the holder has sent its last one. */
+  private static final int RACED_CHUNKS_PER_RELAY = 3;
+
   private final TrusteeId holder;
   private final RelayAssignment assignment;
   private final List<TrusteeId> receivers;
   private final List<TrusteeId> relays;
-  private final int firstDirectSequenceNumber;
   private final List<TrusteeId> replicas;
   private final int weakQuorumSize;
 
-  StripePlan(
-      Manifest manifest, TrusteeId holder, RelayAssignment assignment, int outputChunkCount) {
+  StripePlan(Manifest manifest, TrusteeId holder, RelayAssignment assignment) {
     this.holder = holder;
     this.assignment = assignment;
     this.receivers = manifest.getTrustees().stream().filter(id -> !id.equals(holder)).toList();
     this.relays = receivers.stream().filter(id -> !isExcluded(id)).toList();
-    this.firstDirectSequenceNumber = outputChunkCount + relays.size();
     this.replicas = manifest.getCommittee(Role.REPLICA).getMembers();
     this.weakQuorumSize = manifest.getLogIdentity().getWeakQuorumSize();
   }
@@ -67,12 +67,12 @@ public final class StripePlan {
   /** Returns the first element of {@link #listSources}. */
   TrusteeId getFirstSource(TrusteeId receiver, int sequenceNumber) {
     TrusteeId relay = getRelay(sequenceNumber);
-    return relay.equals(receiver) || isDirect(receiver, sequenceNumber) ? holder : relay;
+    return relay.equals(receiver) ? holder : relay;
   }
 
-  /** Returns the position of a chunk in the order in which the holder sends; ties are allowed. */
-  int getPriority(TrusteeId receiver, int sequenceNumber) {
-    return isDirect(receiver, sequenceNumber) ? firstDirectSequenceNumber - 1 : sequenceNumber;
+  /** Returns how many chunks of each blob the successor may request from the holder. */
+  int getRacedChunkLimit() {
+    return RACED_CHUNKS_PER_RELAY * relays.size();
   }
 
   List<TrusteeId> getRelays() {
@@ -98,7 +98,7 @@ public final class StripePlan {
   /**
    * Returns the sources that {@code receiver} tries, in order. Besides a chunk's relay, only its
    * first f + 1 backups may ask the holder. One of them is honest, and all trustees together can
-   * draw f + 2 copies from the holder, and the successor one more of the reply.
+   * draw f + 2 copies from the holder.
    */
   List<TrusteeId> listSources(TrusteeId receiver, int sequenceNumber) {
     TrusteeId relay = getRelay(sequenceNumber);
@@ -110,7 +110,6 @@ public final class StripePlan {
     backups.sort(Comparator.comparing(this::isExcluded));
     Set<TrusteeId> sources = new LinkedHashSet<>();
     sources.add(getFirstSource(receiver, sequenceNumber));
-    sources.add(isOwnStripe ? holder : relay);
     if (receiver.isMixer()) {
       if (!isOwnStripe) {
         // A substitute asks only earlier ones, so that no two wait for each other.
@@ -129,14 +128,6 @@ public final class StripePlan {
       }
     }
     return List.copyOf(sources);
-  }
-
-  /**
-   * The successor sends its output once the proof is published. One chunk of the reply from each
-   * relay shows that, and the rest arrives sooner from the holder.
-   */
-  private boolean isDirect(TrusteeId receiver, int sequenceNumber) {
-    return isSuccessor(receiver) && sequenceNumber >= firstDirectSequenceNumber;
   }
 
   private boolean isExcluded(TrusteeId trustee) {

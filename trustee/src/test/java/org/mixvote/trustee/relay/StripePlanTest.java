@@ -6,8 +6,6 @@ import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
-import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.mixvote.common.Hash;
 import org.mixvote.election.participant.TrusteeId;
@@ -20,8 +18,7 @@ class StripePlanTest {
       new StripePlan(
           new TestElection(7, 40, 10).getManifest(),
           TrusteeId.ofMixer(39),
-          RelayAssignment.ofAllRelays(Hash.compute()),
-          0);
+          RelayAssignment.ofAllRelays(Hash.compute()));
 
   @Test
   void chunksOfSkippedRelaysAreSpreadOverAllOtherTrustees() {
@@ -61,26 +58,6 @@ class StripePlanTest {
           .filteredOn(receiver -> !receiver.isMixer())
           .hasSizeGreaterThanOrEqualTo(3);
     }
-  }
-
-  @Test
-  void successorGetsOneChunkOfTheReplyFromEachRelayAndTheRestFromTheHolder() {
-    TrusteeId holder = TrusteeId.ofMixer(0);
-    TrusteeId successor = TrusteeId.ofMixer(1);
-    RelayAssignment assignment =
-        new RelayAssignment(Hash.compute(), List.of(successor), Optional.of(successor));
-    StripePlan plan =
-        new StripePlan(new TestElection(7, 40, 10).getManifest(), holder, assignment, 489);
-    List<TrusteeId> sources =
-        IntStream.range(0, 622)
-            .mapToObj(index -> plan.listSources(successor, index).getFirst())
-            .toList();
-
-    assertThat(sources.subList(0, 489)).doesNotContain(holder, successor);
-    assertThat(sources.subList(489, 534)).containsExactlyInAnyOrderElementsOf(plan.getRelays());
-    assertThat(sources.subList(534, 622)).containsOnly(holder);
-    assertThat(plan.getPriority(successor, 621))
-        .isLessThan(plan.getPriority(plan.getRelay(534), 534));
   }
 
   private static TrusteeId selectSource(TrusteeId receiver, int sequenceNumber) {

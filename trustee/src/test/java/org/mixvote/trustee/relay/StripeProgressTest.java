@@ -14,7 +14,7 @@ class StripeProgressTest {
   private static final int CHUNK_COUNT = 20;
   private static final RelayAssignment ASSIGNMENT = RelayAssignment.ofAllRelays(Hash.compute());
   private static final StripePlan PLAN =
-      new StripePlan(new TestElection(4, 7, 10).getManifest(), TrusteeId.ofMixer(0), ASSIGNMENT, 0);
+      new StripePlan(new TestElection(4, 7, 10).getManifest(), TrusteeId.ofMixer(0), ASSIGNMENT);
 
   private final StripeProgress progress = new StripeProgress(PLAN, TrusteeId.ofMixer(1));
 
@@ -58,8 +58,7 @@ class StripeProgressTest {
     TrusteeId holder = TrusteeId.ofReplica(0);
     StripeProgress holderProgress =
         new StripeProgress(
-            new StripePlan(new TestElection(1, 2, 10).getManifest(), holder, ASSIGNMENT, 0),
-            holder);
+            new StripePlan(new TestElection(1, 2, 10).getManifest(), holder, ASSIGNMENT), holder);
     holderProgress.updateMedian(100);
 
     assertThat(holderProgress.getLagNanos(0, 250)).isZero();
