@@ -28,6 +28,19 @@ Each idle second in the last step takes up to one more second off the share. The
 
 **Choice.** The last row, with signed shards as the fallback. Slices are a convention off the board, so the only new rule is that version 4 admits plaintexts without logged shares.
 
+**First run at full size,** on 48 machines whose processors were 1.8 times slower than the one above, as the whole count showed. The result came 15.6 s after the seal. In seconds from the seal:
+
+| Phase | Half | 90% | Last |
+| --- | --- | --- | --- |
+| Early share begun, 42 trustees | -8.1 | -6.5 | -0.6 |
+| Slice combined, with 15 repeated ones | 7.7 | 9.4 | 14.2 |
+| Shard checked and stored | 12.2 | 13.3 | 14.5 |
+| Tally | 15.0 | 15.0 | 15.2 |
+
+Mixers computed 85% of the time and idled 11% while the shares were due. The slices of the 42 ready combiners were done at 9.2 s. The next 5 s were spent on four mixers and one replica that
+were still verifying: each arriving slice postponed the hedges for theirs, the collecting replica took the first of those although it was the slowest substitute, and the replica's shard began only at 11.3 s.
+So a probe now finds such trustees a second after the seal, and their substitutes start with everyone else. Its gain is not measured.
+
 **Not built.**
 
 | Option | Why not |

@@ -87,6 +87,7 @@ public final class ReplicaDuties implements AutoCloseable {
       LeasePolicy policy,
       Consumer<Boolean> shareCheckListener) {
     ReceivedShares receivedShares = new ReceivedShares(board);
+    ShardPublisher shardPublisher = new ShardPublisher(context, board);
     return Map.of(
         "commitment-verdicts",
         new VerdictDuty(context, VerdictSubject.COMMITMENT),
@@ -97,7 +98,9 @@ public final class ReplicaDuties implements AutoCloseable {
         "combination",
         new CombinationDuty(context, receivedShares),
         "slice-collection",
-        new SliceCollectionDuty(context, board),
+        shardPublisher::publishOwnShard,
+        "shard-takeover",
+        new ShardTakeoverDuty(context, board, shardPublisher),
         "plaintext-recovery",
         new PlaintextRecoveryDuty(context, receivedShares),
         "accusations",

@@ -62,7 +62,12 @@ class SlicedDecryptionTest extends TrusteeFixture {
   }
 
   @Test
-  void noShardIsTakenOverWhileTheBoardLogsNoPlaintexts() throws Exception {
+  void noShardOfAReadyReplicaIsTakenOverWhileTheBoardLogsNoPlaintexts() throws Exception {
+    board.sliceFault =
+        (_, request, answer) ->
+            request instanceof SliceRequest.Readiness
+                ? CompletableFuture.completedFuture(new byte[0])
+                : answer;
     withholdMessages(PlaintextsMessage.class);
     startTrusteesExcept();
     runVoting();
@@ -85,17 +90,22 @@ class SlicedDecryptionTest extends TrusteeFixture {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"silent", "refusing", "truncating"})
+  @ValueSource(strings = {"silent", "silent after the probe", "refusing", "truncating"})
   void othersReplaceAMixerAndTwoReplicasThatAre(String fault) throws Exception {
     Set<TrusteeId> faultyTrustees = Set.of(MIXERS.get(1), REPLICAS.get(0), REPLICAS.get(1));
     board.sliceFault =
-        (peer, _, answer) ->
+        (peer, request, answer) ->
             !faultyTrustees.contains(peer)
                 ? answer
                 : switch (fault) {
                   case "silent" -> new CompletableFuture<>();
+                  case "silent after the probe" ->
+                      request instanceof SliceRequest.Readiness
+                          ? answer
+                          : new CompletableFuture<>();
                   case "refusing" -> CompletableFuture.failedFuture(new IOException("refused"));
-                  default -> answer.thenApply(body -> Arrays.copyOf(body, body.length - 1));
+                  default ->
+                      answer.thenApply(body -> Arrays.copyOf(body, Math.max(0, body.length - 1)));
                 };
     faultyTrustees.forEach(
         trustee -> getInterceptor(trustee).isWithheld = PlaintextsMessage.class::isInstance);
@@ -103,6 +113,21 @@ class SlicedDecryptionTest extends TrusteeFixture {
     runVoting();
 
     assertDecryptedInSlices();
+  }
+
+  @Test
+  void shardOfAReplicaThatIsNotReadyIsTakenOverBeforeAnyIsLogged() throws Exception {
+    withholdMessages(PlaintextsMessage.class);
+    board.sliceFault =
+        (peer, _, answer) -> peer.equals(REPLICAS.get(1)) ? new CompletableFuture<>() : answer;
+    startTrusteesExcept();
+    runVoting();
+
+    waitUntil(
+        () -> getInterceptor(REPLICAS.get(2)).getMessages(PlaintextsMessage.class).size() == 2);
+    assertThat(getInterceptor(REPLICAS.get(2)).getMessages(PlaintextsMessage.class))
+        .map(PlaintextsMessage::shardIndex)
+        .containsExactlyInAnyOrder(1, 2);
   }
 
   @Test

@@ -17,8 +17,9 @@ import org.mixvote.math.PointArray;
 
 /**
  * Fetches the unverified plaintexts of one shard from the combiners of its slices. A failed request
- * goes to a substitute at once. If no slice arrives for a hedge delay, the trustees that have
- * delivered one, and this one, are asked for the missing ones too.
+ * goes to a substitute at once, and so does a slice whose combiner is late by the {@link
+ * ReadinessProbe}. If no slice arrives for a hedge delay, the trustees that have delivered one, and
+ * this one, are asked for the missing ones too.
  */
 public final class ShardCollector {
   /** The first slice waits for the shares, which take far longer than a combination. */
@@ -58,14 +59,22 @@ public final class ShardCollector {
       int shardIndex,
       BooleanSupplier isCancelled)
       throws IOException, InterruptedException {
-    try (PendingRequests requests = new PendingRequests(exchange, isCancelled)) {
-      return new ShardCollector(plan, requests, self, shardIndex).collectSlices();
+    List<TrusteeId> combiners =
+        plan.listSlices(shardIndex).stream().map(plan::getCombiner).toList();
+    try (PendingRequests requests = new PendingRequests(exchange, isCancelled);
+        ReadinessProbe probe = new ReadinessProbe(plan, exchange, combiners)) {
+      return new ShardCollector(plan, requests, self, shardIndex).collectSlices(probe);
     }
   }
 
-  private PointArray collectSlices() throws IOException, InterruptedException {
+  private PointArray collectSlices(ReadinessProbe probe) throws IOException, InterruptedException {
     sliceIndexes.forEach(sliceIndex -> requestSlice(plan.getCombiner(sliceIndex), sliceIndex));
+    Optional<List<TrusteeId>> readyCombiners = Optional.empty();
     while (!missingIndexes.isEmpty()) {
+      if (readyCombiners.isEmpty()) {
+        readyCombiners = probe.findReadyPeers();
+        readyCombiners.ifPresent(this::replaceLateCombiners);
+      }
       Optional<PendingRequests.Answer> answer = requests.pollAnswer();
       if (answer.isPresent()) {
         handleAnswer(answer.get());
@@ -86,7 +95,7 @@ public final class ShardCollector {
       plaintextsBySlice.put(sliceIndex, plaintexts.get());
       missingIndexes.remove(sliceIndex);
       requests.cancelRequests((_, request) -> request.equals(answer.request()));
-      idleCombiners.addLast(answer.peer());
+      idleCombiners.addFirst(answer.peer());
       scheduleHedge(1);
       return;
     }
@@ -95,6 +104,18 @@ public final class ShardCollector {
       throw new IOException("%s requests for slice %s failed".formatted(failureCount, sliceIndex));
     }
     requestSlice(plan.getSubstitute(sliceIndex, failureCount), sliceIndex);
+  }
+
+  private void replaceLateCombiners(List<TrusteeId> readyCombiners) {
+    // Mixers sort first, and have no shard to collect and upload.
+    Deque<TrusteeId> substitutes = new ArrayDeque<>(readyCombiners.stream().sorted().toList());
+    for (int sliceIndex : missingIndexes) {
+      if (!readyCombiners.contains(plan.getCombiner(sliceIndex))
+          && !failureCounts.containsKey(sliceIndex)) {
+        substitutes.addLast(substitutes.removeFirst());
+        requestSlice(substitutes.getLast(), sliceIndex);
+      }
+    }
   }
 
   private void hedgeRequests() {

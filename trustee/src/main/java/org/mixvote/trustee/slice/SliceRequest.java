@@ -18,14 +18,17 @@ public sealed interface SliceRequest {
   /** Asks for the aggregate share of a shard, with {@code nonce} as the hash of the claim. */
   record Aggregate(int shardIndex, Hash nonce) implements SliceRequest {}
 
+  /** Asks for an empty answer, which shows that the recipient has released its share. */
+  record Readiness() implements SliceRequest {}
+
   static SliceRequest decode(ByteReader reader) {
     int type = reader.readUint8();
-    int index = reader.readUint16();
     return switch (type) {
-      case 1 -> new Share(index);
-      case 2 -> new Plaintexts(index);
-      case 3 -> new Aggregate(index, reader.readHash());
-      default -> throw new MalformedDataException("type is " + type + ", expected 1 to 3");
+      case 1 -> new Share(reader.readUint16());
+      case 2 -> new Plaintexts(reader.readUint16());
+      case 3 -> new Aggregate(reader.readUint16(), reader.readHash());
+      case 4 -> new Readiness();
+      default -> throw new MalformedDataException("type is " + type + ", expected 1 to 4");
     };
   }
 
@@ -36,6 +39,7 @@ public sealed interface SliceRequest {
       case Plaintexts(int sliceIndex) -> writer.writeUint8(2).writeUint16(sliceIndex).toBytes();
       case Aggregate(int shardIndex, Hash nonce) ->
           writer.writeUint8(3).writeUint16(shardIndex).writeHash(nonce).toBytes();
+      case Readiness() -> writer.writeUint8(4).toBytes();
     };
   }
 }

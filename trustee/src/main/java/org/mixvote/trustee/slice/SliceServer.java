@@ -64,6 +64,7 @@ public final class SliceServer implements SliceExchange.Handler {
       TrusteeId sender, SliceRequest request) {
     CompletableFuture<byte[]> answer =
         switch (request) {
+          case SliceRequest.Readiness() -> CompletableFuture.completedFuture(new byte[0]);
           case SliceRequest.Share(int sliceIndex) -> share.awaitSlice(requireSlice(sliceIndex));
           case SliceRequest.Plaintexts(int sliceIndex) ->
               plaintextsBySlice.computeIfAbsent(

@@ -1,12 +1,10 @@
 package org.mixvote.replica.duty;
 
 import java.io.IOException;
-import java.time.Duration;
-import java.util.HashMap;
 import java.util.Map;
 import java.util.Optional;
-import java.util.OptionalLong;
 import java.util.concurrent.CancellationException;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.BooleanSupplier;
 import org.mixvote.common.Hash;
 import org.mixvote.common.VerificationException;
@@ -16,7 +14,6 @@ import org.mixvote.election.state.ElectionSnapshot;
 import org.mixvote.election.state.Phase;
 import org.mixvote.math.PointArray;
 import org.mixvote.trustee.board.TrusteeBoard;
-import org.mixvote.trustee.duty.Duty;
 import org.mixvote.trustee.duty.DutyContext;
 import org.mixvote.trustee.duty.StepTimer;
 import org.mixvote.trustee.duty.Upload;
@@ -28,67 +25,48 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Publishes the plaintexts of a long list, which all trustees combine in slices. This replica
- * starts with the shard of its index, and then takes those that the preceding replicas have not
- * published. After false plaintexts it leaves all shards to {@link CombinationDuty}, which can name
- * the cheater.
+ * Collects, checks and publishes the plaintexts of a shard of a long list, which all trustees
+ * combine in slices. After false plaintexts it leaves all shards to {@link CombinationDuty}, which
+ * can name the cheater. Threads may publish different shards at once.
  */
-final class SliceCollectionDuty implements Duty {
-  private static final Logger LOGGER = LoggerFactory.getLogger(SliceCollectionDuty.class);
-
-  /** For each replica that comes earlier, a shard is left alone for this many hedge delays. */
-  private static final int TAKEOVER_HEDGE_COUNT = 2;
+final class ShardPublisher {
+  private static final Logger LOGGER = LoggerFactory.getLogger(ShardPublisher.class);
 
   private final DutyContext context;
   private final TrusteeBoard board;
-  private final Map<Integer, PlaintextsMessage> messages = new HashMap<>();
+  private final Map<Integer, PlaintextsMessage> messages = new ConcurrentHashMap<>();
+  private volatile boolean hasMetFalsePlaintexts;
 
-  /** When the shard of this replica was first seen with plaintexts. */
-  private OptionalLong ownShardTimeNanos = OptionalLong.empty();
-
-  private boolean hasMetFalsePlaintexts;
-
-  SliceCollectionDuty(DutyContext context, TrusteeBoard board) {
+  ShardPublisher(DutyContext context, TrusteeBoard board) {
     this.context = context;
     this.board = board;
   }
 
-  @Override
-  public void handleSnapshot(ElectionSnapshot snapshot) throws IOException, InterruptedException {
-    if (snapshot.getPhase() != Phase.DECRYPTION
-        || snapshot.turnout().voterCount() < board.getSliceExchange().getMinimumBallotCount()) {
-      return;
-    }
-    SlicePlan plan = new SlicePlan(snapshot.manifest(), snapshot.getShards());
-    int shardCount = snapshot.getShards().size();
-    int ownIndex = context.self().index() % shardCount;
-    if (isNeeded(ownIndex)) {
-      publishPlaintexts(plan, ownIndex);
-      // Until the board logs plaintexts, it does not show which other replicas are late.
-      return;
-    }
-    long startNanos = ownShardTimeNanos.orElseGet(System::nanoTime);
-    ownShardTimeNanos = OptionalLong.of(startNanos);
-    for (int offset = 1; offset < shardCount; offset++) {
-      int shardIndex = Math.floorMod(ownIndex - offset, shardCount);
-      if (isNeeded(shardIndex)) {
-        Duration remaining =
-            plan.getHedgeDelay()
-                .multipliedBy((long) TAKEOVER_HEDGE_COUNT * offset)
-                .minusNanos(System.nanoTime() - startNanos);
-        if (remaining.isPositive()
-            && context.views().awaitNewerView(snapshot.logSize(), remaining)) {
-          return;
-        }
-        publishPlaintexts(plan, shardIndex);
-      }
+  /** Returns the plan while the sealed list is being decrypted in slices. */
+  Optional<SlicePlan> findPlan(ElectionSnapshot snapshot) {
+    return snapshot.getPhase() == Phase.DECRYPTION
+            && snapshot.turnout().voterCount() >= board.getSliceExchange().getMinimumBallotCount()
+        ? Optional.of(new SlicePlan(snapshot.manifest(), snapshot.getShards()))
+        : Optional.empty();
+  }
+
+  /** The duty for the shard of this replica's index. */
+  void publishOwnShard(ElectionSnapshot snapshot) throws IOException, InterruptedException {
+    Optional<SlicePlan> plan = findPlan(snapshot);
+    if (plan.isPresent() && isNeeded(getOwnShardIndex(snapshot))) {
+      publishPlaintexts(plan.get(), getOwnShardIndex(snapshot), () -> false);
     }
   }
 
-  private void publishPlaintexts(SlicePlan plan, int shardIndex)
+  int getOwnShardIndex(ElectionSnapshot snapshot) {
+    return context.self().index() % snapshot.getShards().size();
+  }
+
+  /** Gives up if {@code isCollectionCancelled} holds before all slices have arrived. */
+  void publishPlaintexts(SlicePlan plan, int shardIndex, BooleanSupplier isCollectionCancelled)
       throws IOException, InterruptedException {
     if (!messages.containsKey(shardIndex) && !hasMetFalsePlaintexts) {
-      collectShard(plan, shardIndex);
+      collectShard(plan, shardIndex, isCollectionCancelled);
     }
     PlaintextsMessage message = messages.get(shardIndex);
     ElectionSnapshot snapshot = context.getNewestSnapshot();
@@ -99,7 +77,7 @@ final class SliceCollectionDuty implements Duty {
     }
   }
 
-  private void collectShard(SlicePlan plan, int shardIndex)
+  private void collectShard(SlicePlan plan, int shardIndex, BooleanSupplier isCollectionCancelled)
       throws IOException, InterruptedException {
     ElectionSnapshot snapshot = context.getNewestSnapshot();
     int claimCount = snapshot.count().getClaims(shardIndex).size();
@@ -113,7 +91,12 @@ final class SliceCollectionDuty implements Duty {
     StepTimer timer = context.startStep("combine", context.self());
     try {
       PointArray plaintexts =
-          ShardCollector.collectPlaintexts(plan, exchange, context.self(), shardIndex, isCancelled);
+          ShardCollector.collectPlaintexts(
+              plan,
+              exchange,
+              context.self(),
+              shardIndex,
+              () -> isCancelled.getAsBoolean() || isCollectionCancelled.getAsBoolean());
       timer.endPhase("combine");
       PlaintextCheck check =
           new PlaintextCheck(snapshot, exchange, context.pipeline().verifySealedList(snapshot));
@@ -133,11 +116,11 @@ final class SliceCollectionDuty implements Duty {
         timer.endStep("upload");
       }
     } catch (CancellationException _) {
-      LOGGER.info("shard {} got other plaintexts while its slices were collected", shardIndex);
+      LOGGER.info("shard {} is left to another replica", shardIndex);
     }
   }
 
-  private boolean isNeeded(int shardIndex) {
+  boolean isNeeded(int shardIndex) {
     ElectionSnapshot snapshot = context.getNewestSnapshot();
     return snapshot.getPhase() == Phase.DECRYPTION
         && (snapshot.count().getClaims(shardIndex).isEmpty()
