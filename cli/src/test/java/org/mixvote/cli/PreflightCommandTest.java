@@ -16,6 +16,7 @@ import org.mixvote.board.storage.RocksBoardStore;
 import org.mixvote.board.storage.StoreOwner;
 import org.mixvote.common.Directories;
 import org.mixvote.election.manifest.Manifest;
+import org.mixvote.election.manifest.RuleSettings;
 import org.mixvote.election.participant.AddressBook;
 import org.mixvote.election.participant.TrusteeId;
 import org.mixvote.election.testing.TestElection;
@@ -106,6 +107,33 @@ class PreflightCommandTest {
                 otherManifest, addresses, ELECTION.getKey(MIXER), directory.resolve("other")))) {
       assertThat(runPreflight().output())
           .containsPattern("mixer 0.*election.*" + otherManifest.getElectionId());
+    }
+  }
+
+  @Test
+  void measuresAMixersLinkOnceAnotherMixerRuns() throws IOException {
+    RuleSettings rules =
+        RuleSettings.createDefault(TestElection.OPENING_TIME).withAllowanceMs(32_000);
+    TestElection election =
+        new TestElection(1, 2, 18_000, builder -> builder.setRuleSettings(rules));
+    AddressBook mixers = ports.allocateAddresses(1, 2);
+    OperatorFiles files =
+        new OperatorFiles(Files.createDirectory(directory.resolve("mixers")), election);
+    files.writeFiles(mixers);
+    data = directory.resolve("mixer-0");
+    files.initializeNode(MIXER, data, "").assertSuccess();
+    assertThat(runPreflight().output()).contains("WARN  link").doesNotContain("transfers for");
+
+    try (var _ =
+        Mixer.start(
+            new MixerConfiguration(
+                election.getManifest(),
+                mixers,
+                election.getKey(TrusteeId.ofMixer(1)),
+                directory.resolve("mixer-1")))) {
+      assertThat(runPreflight().output())
+          .containsPattern("PASS  link +it receives at least [1-9]")
+          .containsPattern("speed .* transfers for .* the allowance is 32 s");
     }
   }
 

@@ -146,7 +146,9 @@ public record Preflight(boolean passed, List<Finding> findings) {
       Manifest manifest, AddressBook addresses, KeyFile key) {
     Vertx vertx = VertxFactory.createVertx(2);
     try {
-      return LinkProbe.measureRates(vertx, manifest, addresses, key);
+      // The first probe runs on code that is not compiled yet, and understates the rates.
+      return LinkProbe.measureRates(vertx, manifest, addresses, key)
+          .map(first -> LinkProbe.measureRates(vertx, manifest, addresses, key).orElse(first));
     } finally {
       vertx.close();
     }
