@@ -68,12 +68,10 @@ public final class BoardSnapshots {
       return;
     }
     checkNativeLibrary(boardDirectory);
-    try (Database database =
-        Database.openForSalvage(BoardDirectory.getDatabasePath(boardDirectory))) {
+    try (Database database = SharedDatabase.open(BoardDirectory.getDatabasePath(boardDirectory))) {
       RocksBoardStore.verifyOwner(database, boardDirectory.toString(), owner);
     } catch (DamagedStoreException _) {
-      // A start repairs damage. A running board's compaction can also delete a file during the
-      // read.
+      // A start repairs damage.
     } catch (UncheckedIOException exception) {
       throw exception.getCause();
     }

@@ -11,16 +11,13 @@ import java.util.Optional;
 import java.util.concurrent.locks.ReadWriteLock;
 import java.util.concurrent.locks.ReentrantReadWriteLock;
 import java.util.function.BiConsumer;
-import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
-import java.util.regex.Pattern;
 import org.mixvote.board.environment.DamagedStoreException;
 import org.rocksdb.Checkpoint;
 import org.rocksdb.ColumnFamilyDescriptor;
 import org.rocksdb.ColumnFamilyHandle;
 import org.rocksdb.RocksDB;
 import org.rocksdb.RocksDBException;
-import org.rocksdb.Status;
 import org.rocksdb.WALRecoveryMode;
 import org.rocksdb.WriteBatch;
 
@@ -29,15 +26,11 @@ import org.rocksdb.WriteBatch;
  * any other failure, use after close included, throws {@link UncheckedIOException}.
  */
 final class Database implements AutoCloseable {
-  /**
-   * RocksDB's messages for a failed read and for a missing or unreadable inode, for which the Java
-   * binding has no code. A lack of space, descriptors or permissions is no damage.
-   */
-  private static final Pattern READ_FAILURE_PATTERN =
-      Pattern.compile("While pread|While reading|No such file or directory");
-
-  /** A device error, which may also be that of a write or a sync. */
-  private static final String DEVICE_ERROR = "Input/output error";
+  private enum Mode {
+    PRIMARY,
+    SECONDARY,
+    SALVAGE
+  }
 
   @FunctionalInterface
   private interface Operation<T> {
@@ -55,35 +48,39 @@ final class Database implements AutoCloseable {
 
   private boolean isClosed;
 
-  private Database(Path directory, boolean isSalvage) {
+  private Database(Path directory, Mode mode) {
     this.directory = directory;
     this.watermark = new SyncWatermark(directory);
     // RocksDB's default, PointInTimeRecovery, silently drops the synced votes after a corrupt
     // record.
     options =
         new DatabaseOptions(
-            isSalvage
-                ? WALRecoveryMode.PointInTimeRecovery
-                : WALRecoveryMode.TolerateCorruptedTailRecords);
+            mode == Mode.PRIMARY
+                ? WALRecoveryMode.TolerateCorruptedTailRecords
+                : WALRecoveryMode.PointInTimeRecovery);
     List<ColumnFamilyDescriptor> descriptors = new ArrayList<>();
     for (Column column : Column.values()) {
       descriptors.add(new ColumnFamilyDescriptor(column.getFamilyName(), options.columnOptions));
     }
     List<ColumnFamilyHandle> openedHandles = new ArrayList<>();
     try {
+      String path = directory.toString();
       rocksDb =
-          isSalvage
-              ? RocksDB.openReadOnly(
-                  options.databaseOptions, directory.toString(), descriptors, openedHandles)
-              : RocksDB.open(
-                  options.databaseOptions, directory.toString(), descriptors, openedHandles);
+          switch (mode) {
+            case PRIMARY -> RocksDB.open(options.databaseOptions, path, descriptors, openedHandles);
+            // The second path is that of the info log, which is discarded.
+            case SECONDARY ->
+                RocksDB.openAsSecondary(
+                    options.discardInfoLog(), path, path, descriptors, openedHandles);
+            case SALVAGE ->
+                RocksDB.openReadOnly(options.databaseOptions, path, descriptors, openedHandles);
+          };
     } catch (RocksDBException exception) {
       options.close();
-      if (isSalvage) {
+      if (mode != Mode.PRIMARY) {
         throw new DamagedStoreException("database " + directory + " cannot be opened", exception);
       }
-      // Opening also writes, and a failed write must not cost an intact database.
-      throw convertException(exception, () -> !isFullyReadable(directory));
+      throw convertException(exception, DamageDetector.isDamage(exception, directory, List::of));
     }
     for (Column column : Column.values()) {
       handles.put(column, openedHandles.get(handles.size()));
@@ -92,7 +89,7 @@ final class Database implements AutoCloseable {
 
   /** Opens or creates the database in {@code directory}. */
   static Database open(Path directory) {
-    Database database = new Database(directory, false);
+    Database database = new Database(directory, Mode.PRIMARY);
     try {
       database.watermark.verifyRecovery(database.rocksDb.getLatestSequenceNumber());
     } catch (UncheckedIOException exception) {
@@ -102,14 +99,26 @@ final class Database implements AutoCloseable {
     return database;
   }
 
-  /** Opens a damaged database read-only, as of its last readable write. */
+  /** Use {@link SharedDatabase}, which detects a concurrent flush. */
+  static Database openSecondary(Path directory) {
+    return new Database(directory, Mode.SECONDARY);
+  }
+
+  /** Opens a damaged database that no process writes, as of its last readable write. */
   static Database openForSalvage(Path directory) {
-    return new Database(directory, true);
+    return new Database(directory, Mode.SALVAGE);
   }
 
   Optional<byte[]> findValue(StoreKey key) {
     return executeOperation(
-        () -> Optional.ofNullable(rocksDb.get(handles.get(key.getColumn()), key.getBytes())));
+        () -> {
+          try {
+            return Optional.ofNullable(rocksDb.get(handles.get(key.getColumn()), key.getBytes()));
+          } catch (RocksDBException exception) {
+            // Every table is open already, so only its content or its device can fail.
+            throw convertException(exception, /* isDamage= */ true);
+          }
+        });
   }
 
   /** Atomically writes the pairs that {@code producer} passes to its argument, without an fsync. */
@@ -169,17 +178,6 @@ final class Database implements AutoCloseable {
     }
   }
 
-  /** Returns whether every table and every synced write in {@code directory} can be read. */
-  private static boolean isFullyReadable(Path directory) {
-    try (Database database = openForSalvage(directory)) {
-      database.verifyChecksums();
-      database.watermark.verifyRecovery(database.rocksDb.getLatestSequenceNumber());
-      return true;
-    } catch (DamagedStoreException _) {
-      return false;
-    }
-  }
-
   private void addToBatch(WriteBatch batch, StoreKey key, byte[] value) {
     try {
       batch.put(handles.get(key.getColumn()), key.getBytes(), value);
@@ -203,17 +201,18 @@ final class Database implements AutoCloseable {
   }
 
   private UncheckedIOException convertException(RocksDBException exception) {
-    return convertException(exception, () -> true);
+    return convertException(
+        exception, DamageDetector.isDamage(exception, directory, this::listLiveTables));
   }
 
-  private UncheckedIOException convertException(
-      RocksDBException exception, BooleanSupplier isDeviceErrorDamage) {
-    String message = String.valueOf(exception.getMessage());
-    Status status = exception.getStatus();
-    boolean isCorrupt = status != null && status.getCode() == Status.Code.Corruption;
-    if (isCorrupt
-        || READ_FAILURE_PATTERN.matcher(message).find()
-        || (message.contains(DEVICE_ERROR) && isDeviceErrorDamage.getAsBoolean())) {
+  private List<Path> listLiveTables() {
+    return rocksDb.getLiveFilesMetaData().stream()
+        .map(table -> Path.of(table.path(), table.fileName()))
+        .toList();
+  }
+
+  private UncheckedIOException convertException(RocksDBException exception, boolean isDamage) {
+    if (isDamage) {
       return new DamagedStoreException("database " + directory + " is damaged", exception);
     }
     return new UncheckedIOException(

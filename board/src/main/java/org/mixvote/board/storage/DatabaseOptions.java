@@ -1,5 +1,6 @@
 package org.mixvote.board.storage;
 
+import org.jspecify.annotations.Nullable;
 import org.rocksdb.BlockBasedTableConfig;
 import org.rocksdb.BloomFilter;
 import org.rocksdb.ColumnFamilyOptions;
@@ -9,6 +10,7 @@ import org.rocksdb.InfoLogLevel;
 import org.rocksdb.LRUCache;
 import org.rocksdb.WALRecoveryMode;
 import org.rocksdb.WriteOptions;
+import org.rocksdb.util.StdErrLogger;
 
 /**
  * The native option objects of one database, sized for at most about 130 MiB of buffers and cache.
@@ -30,6 +32,7 @@ final class DatabaseOptions implements AutoCloseable {
           .setTableFormatConfig(
               new BlockBasedTableConfig().setBlockCache(blockCache).setFilterPolicy(bloomFilter));
   final DBOptions databaseOptions;
+  private @Nullable StdErrLogger logger;
 
   DatabaseOptions(WALRecoveryMode recoveryMode) {
     databaseOptions =
@@ -46,9 +49,18 @@ final class DatabaseOptions implements AutoCloseable {
             .setKeepLogFileNum(2);
   }
 
+  /** Returns the options of an instance that must write no file. */
+  DBOptions discardInfoLog() {
+    logger = new StdErrLogger(InfoLogLevel.NUM_INFO_LOG_LEVELS);
+    return databaseOptions.setLogger(logger);
+  }
+
   @Override
   public void close() {
     databaseOptions.close();
+    if (logger != null) {
+      logger.close();
+    }
     columnOptions.close();
     writeOptions.close();
     bloomFilter.close();

@@ -14,7 +14,7 @@ import org.mixvote.tlog.checkpoint.CertifiedCheckpoint;
 
 /**
  * The log in a board directory, as of its last readable write. It neither locks nor changes the
- * directory, which may be a backup on a read-only medium.
+ * directory, which may be that of a running replica, or a backup on a read-only medium.
  */
 public final class ReadOnlyLog implements LogReader, AutoCloseable {
   private final Database database;
@@ -31,7 +31,7 @@ public final class ReadOnlyLog implements LogReader, AutoCloseable {
   public static ReadOnlyLog open(Path boardDirectory) throws IOException {
     loadNativeLibrary();
     try {
-      Database database = Database.openForSalvage(BoardDirectory.getDatabasePath(boardDirectory));
+      Database database = SharedDatabase.open(BoardDirectory.getDatabasePath(boardDirectory));
       try {
         return new ReadOnlyLog(database);
       } catch (RuntimeException exception) {

@@ -94,10 +94,25 @@ class WriteAheadLogTest {
     assertDiskIsStale();
   }
 
-  /** RocksDB reports an error only as text, with the path, so this path imitates a device error. */
-  @Test
-  void writeErrorDuringTheStartLeavesTheDiskIntact(@TempDir Path root) throws IOException {
-    Path copy = Files.createDirectory(root.resolve("Input")).resolve("output error");
+  @ParameterizedTest
+  @ValueSource(strings = {"MANIFEST-", ".sst"})
+  void missingFileMakesTheDiskStale(String namePart) throws IOException {
+    Files.delete(
+        Directories.listFiles(directory).stream()
+            .filter(file -> file.getFileName().toString().contains(namePart))
+            .findFirst()
+            .orElseThrow());
+
+    assertDiskIsStale();
+  }
+
+  /** RocksDB's message contains the path, so these paths imitate the text of a read error. */
+  @ParameterizedTest
+  @ValueSource(strings = {"Input/output error", "No such file or directory", "While pread"})
+  void writeErrorDuringTheStartLeavesTheDiskIntact(String path, @TempDir Path root)
+      throws IOException {
+    Path copy = root.resolve(path);
+    Files.createDirectories(copy.getParent());
     Directories.copyDirectory(directory, copy);
     Path lockFile = copy.resolve("database/LOCK");
     Files.delete(lockFile);
