@@ -237,6 +237,31 @@ tests:
         exp_samples:
           - *heartbeat
           - {labels: '{alertname="MixvoteClockBehind", severity="warning"}', value: 1}
+  - name: a board whose clocks were an hour ahead
+    interval: 10s
+    input_series:
+      - *up
+      - *ready
+      - {series: mixvote_board_time_seconds, values: 3600+0.01x60}
+    promql_expr_test:
+      - expr: *firing
+        eval_time: 10m
+        exp_samples:
+          - *heartbeat
+          - {labels: '{alertname="MixvoteBoardTimeAhead", severity="critical"}', value: 1}
+  - name: that board without a quorum
+    interval: 10s
+    input_series:
+      - *up
+      - *ready
+      - {series: mixvote_board_time_seconds, values: 3600+0x60}
+    promql_expr_test:
+      - expr: *firing
+        eval_time: 10m
+        exp_samples:
+          - *heartbeat
+          - {labels: '{alertname="MixvoteBoardTimeAhead", severity="critical"}', value: 1}
+          - {labels: '{alertname="MixvoteBoardStalled", severity="critical"}', value: 1}
   - name: slow replicas
     interval: 10s
     input_series:

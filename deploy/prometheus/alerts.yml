@@ -103,7 +103,11 @@ groups:
           summary: The node has not caught up with the board.
           runbook: docs/runbook.md#a-replica-does-not-become-ready
       - alert: MixvoteBoardStalled
-        expr: time() - mixvote_board_time_seconds > 20 unless on (instance) (mixvote_finished == 1 or mixvote_phase{phase="finished"} == 1)
+        # A board that is ahead of the clocks advances by a millisecond with each tick.
+        expr: >-
+          (time() - mixvote_board_time_seconds > 20
+          or mixvote_board_time_seconds > time() and mixvote_board_time_seconds == mixvote_board_time_seconds offset 1m)
+          unless on (instance) (mixvote_finished == 1 or mixvote_phase{phase="finished"} == 1)
         for: 10s
         labels: {severity: critical}
         annotations:
@@ -155,6 +159,13 @@ groups:
         annotations:
           summary: A trustee opens more connections than its quota allows.
           runbook: docs/runbook.md#a-trustee-cheats
+      - alert: MixvoteBoardTimeAhead
+        expr: mixvote_board_time_seconds - time() > 30 unless on (instance) (mixvote_finished == 1 or mixvote_phase{phase="finished"} == 1)
+        for: 10s
+        labels: {severity: critical}
+        annotations:
+          summary: The board's time is ahead of this clock, so its timeouts and its schedule stand still.
+          runbook: docs/runbook.md#a-clock-is-wrong
       - alert: MixvoteClockBehind
         expr: mixvote_clock_offset_seconds < -2
         for: 1m

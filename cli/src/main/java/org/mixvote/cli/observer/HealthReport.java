@@ -57,12 +57,10 @@ record HealthReport(Manifest manifest, ElectionStatus status, Instant now) {
   /** Also checks the document's age, because a cache may answer for a stalled replica. */
   List<String> listProblems() {
     List<String> problems = new ArrayList<>(Readiness.listProblems(status));
-    long tickAgeMs = now.toEpochMilli() - status.boardTimeMs();
-    if (status.result() == null
-        && status.replica().availability().equals("ready")
-        && tickAgeMs > Readiness.computeMaximumTickAgeMs(manifest.getTimeouts())) {
-      problems.add(
-          "the newest tick is %s s old by this machine's clock".formatted(tickAgeMs / 1000));
+    boolean isAhead = status.boardTimeMs() > now.toEpochMilli();
+    if (status.result() == null && (isAhead || status.replica().availability().equals("ready"))) {
+      Readiness.findTickProblem(status.boardTimeMs(), now.toEpochMilli(), manifest.getTimeouts())
+          .ifPresent(problem -> problems.add("the " + problem + " by this machine's clock"));
     }
     return problems;
   }

@@ -113,6 +113,13 @@ class StatusReportTest {
         .contains("Ready: no: the newest tick is 90 s old");
   }
 
+  @Test
+  void boardTimeInTheFutureIsNotReady() {
+    assertThat(formatStatus(buildStatus(40, "").replace("90000", "3700000")))
+        .contains("Ready: no: the newest tick is 3600 s in the future");
+    assertThat(formatStatus(buildStatus(40, "").replace("90000", "105000"))).contains("Ready: yes");
+  }
+
   private static String buildStatus(int availableCount, String nodes) {
     return STATUS.replace("NODES", nodes).replace("COUNT", String.valueOf(availableCount));
   }

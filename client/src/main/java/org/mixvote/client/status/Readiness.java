@@ -3,6 +3,7 @@ package org.mixvote.client.status;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.Optional;
 import org.mixvote.client.status.Health.NodeHealth;
 import org.mixvote.election.manifest.Timeouts;
 import org.mixvote.election.participant.TrusteeId;
@@ -16,9 +17,17 @@ public final class Readiness {
 
   private Readiness() {}
 
-  /** Returns the age of the newest tick above which a view of the board is outdated. */
-  public static long computeMaximumTickAgeMs(Timeouts timeouts) {
-    return MAXIMUM_LAG_MS + timeouts.clockSkewMs() + timeouts.tickIntervalMs();
+  /**
+   * Returns how far the newest tick is from {@code nowMs}, if it is outdated or in the future.
+   * Ticks never go back, so the board stays ahead after the replicas' clocks were.
+   */
+  public static Optional<String> findTickProblem(long tickTimeMs, long nowMs, Timeouts timeouts) {
+    long ageMs = nowMs - tickTimeMs;
+    return Math.abs(ageMs) > MAXIMUM_LAG_MS + timeouts.clockSkewMs() + timeouts.tickIntervalMs()
+        ? Optional.of(
+            "newest tick is %s s %s"
+                .formatted(Math.abs(ageMs) / 1000, ageMs > 0 ? "old" : "in the future"))
+        : Optional.empty();
   }
 
   /** Returns the reasons why it would not, or an empty list. */

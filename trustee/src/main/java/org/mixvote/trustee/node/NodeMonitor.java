@@ -23,7 +23,6 @@ import org.mixvote.election.participant.Address;
 import org.mixvote.election.participant.AddressSource;
 import org.mixvote.election.participant.KeyFile;
 import org.mixvote.election.participant.TrusteeId;
-import org.mixvote.election.state.ElectionSnapshot;
 import org.mixvote.transport.http.Request;
 import org.mixvote.transport.http.RequestLimit;
 import org.mixvote.transport.http.Response;
@@ -136,7 +135,10 @@ public final class NodeMonitor implements AutoCloseable {
             () ->
                 extension.lacksBlobs()
                     ? Optional.of("the replica has not copied every logged blob from its peers")
-                    : Optional.empty());
+                    : Optional.empty())
+        .or(
+            () ->
+                findTickProblem(/* isFuture= */ true).filter(_ -> !extension.isServingFinalLog()));
   }
 
   private Optional<String> findServiceProblem() {
@@ -207,13 +209,19 @@ public final class NodeMonitor implements AutoCloseable {
   }
 
   private Optional<String> findLag() {
-    Optional<ElectionSnapshot> snapshot = trustee.flatMap(Trustee::findNewestSnapshot);
-    if (snapshot.isEmpty()) {
-      return Optional.of("the node has no certified checkpoint yet");
-    }
-    long lagMs = clock.millis() - snapshot.get().clock().timeMs();
-    return lagMs > Readiness.computeMaximumTickAgeMs(manifest.getTimeouts())
-        ? Optional.of("the node's newest tick is " + lagMs / 1000 + " s old")
-        : Optional.empty();
+    return trustee.flatMap(Trustee::findNewestSnapshot).isEmpty()
+        ? Optional.of("the node has no certified checkpoint yet")
+        : findTickProblem(/* isFuture= */ false);
+  }
+
+  /** A node still does its duties after a tick in the future, so its peers are not told of one. */
+  private Optional<String> findTickProblem(boolean isFuture) {
+    long nowMs = clock.millis();
+    return trustee
+        .flatMap(Trustee::findNewestSnapshot)
+        .map(snapshot -> snapshot.clock().timeMs())
+        .filter(tickTimeMs -> (tickTimeMs > nowMs) == isFuture)
+        .flatMap(tickTimeMs -> Readiness.findTickProblem(tickTimeMs, nowMs, manifest.getTimeouts()))
+        .map(problem -> "the node's " + problem);
   }
 }
