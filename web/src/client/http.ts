@@ -25,6 +25,7 @@ export async function sendRequest(
   url: string,
   signal: AbortSignal,
   body?: Uint8Array,
+  maximumByteCount = MAXIMUM_RESPONSE_BYTE_COUNT,
 ): Promise<HttpResponse> {
   const response = await fetch(url, {
     method: body ? "POST" : "GET",
@@ -40,9 +41,9 @@ export async function sendRequest(
   const write = (chunk: Uint8Array) => {
     byteCount += chunk.length;
     requireCheck(
-      byteCount <= MAXIMUM_RESPONSE_BYTE_COUNT,
+      byteCount <= maximumByteCount,
       "response.size",
-      `${url} sent more than ${MAXIMUM_RESPONSE_BYTE_COUNT} bytes`,
+      `${url} sent more than ${maximumByteCount} bytes`,
     );
     chunks.push(chunk);
   };

@@ -67,11 +67,16 @@ export function parseReplicaUrls(texts: string[]): string[] | undefined {
   return isValid ? urls : undefined;
 }
 
+/** The file holds a manifest of up to 4 MiB as a string, whose escapes can double its size. */
+const MAXIMUM_CONFIGURATION_BYTE_COUNT = 12 << 20;
+
 async function fetchHostConfiguration(): Promise<HostConfiguration> {
   if (isLocalCopy()) return {};
   const { status, body, timeMs } = await sendRequest(
     "election.json",
     AbortSignal.timeout(QUERY_TIMEOUT_MS),
+    undefined,
+    MAXIMUM_CONFIGURATION_BYTE_COUNT,
   ).catch((error: unknown) => {
     throw new QueryError([error], "the request for election.json failed", false);
   });

@@ -15,6 +15,7 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.mixvote.election.manifest.Manifest;
 
 class PageCommandTest {
   private static final String PAGE =
@@ -37,6 +38,11 @@ class PageCommandTest {
             "{\"format_version\": 1, \"replicas\": []}",
             "/bare/",
             PAGE,
+            "/large/",
+            PAGE,
+            "/large/election.json",
+            "{\"election_id\": \"%s\", \"manifest\": \"%s\"}"
+                .formatted(SERVED_ID, "\\\"".repeat(Manifest.MAXIMUM_BYTE_COUNT)),
             "/vote/election.json",
             "{\"format_version\": 1, \"election_id\": \"" + SERVED_ID + "\", \"replicas\": []}");
     host.createContext(
@@ -71,6 +77,11 @@ class PageCommandTest {
     assertThat(verifyPage("/vote/", "").assertSuccess().output()).contains(SERVED_ID);
     verifyPage("/vote/", " --election-id " + SERVED_ID).assertSuccess();
     verifyPage("/vote/", " --election-id " + "b".repeat(64)).assertFailure(1, SERVED_ID);
+  }
+
+  @Test
+  void readsTheConfigurationOfTheLargestManifest() throws IOException {
+    verifyPage("/large/", " --election-id " + SERVED_ID).assertSuccess();
   }
 
   @Test

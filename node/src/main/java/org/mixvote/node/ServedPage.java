@@ -14,6 +14,7 @@ import org.mixvote.common.MalformedDataException;
 import org.mixvote.common.VerificationException;
 import org.mixvote.election.json.Json;
 import org.mixvote.replica.page.Brotli;
+import org.mixvote.replica.page.PageConfiguration;
 import org.mixvote.replica.page.VotingPage;
 import org.mixvote.transport.Futures;
 import org.mixvote.transport.VertxFactory;
@@ -97,9 +98,10 @@ public record ServedPage(Optional<Hash> electionId) {
 
   private static Optional<Hash> fetchElectionId(HttpEndpoint host, String path) throws IOException {
     try {
+      byte[] bytes =
+          Futures.await(host.get(path, PageConfiguration.MAXIMUM_BYTE_COUNT, TIMEOUT)).getBody();
       return Optional.ofNullable(
-          Json.decodeIgnoringUnknownKeys(fetchFile(host, path), HostConfiguration.class)
-              .electionId());
+          Json.decodeIgnoringUnknownKeys(bytes, HostConfiguration.class).electionId());
     } catch (HttpStatusException | MalformedDataException failure) {
       if (failure instanceof HttpStatusException refusal
           && ABSENCE_STATUS_CODES.contains(refusal.getStatusCode())) {

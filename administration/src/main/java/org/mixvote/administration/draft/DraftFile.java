@@ -34,7 +34,11 @@ public record DraftFile(
   }
 
   public static DraftFile read(Path file) throws IOException {
-    return DocumentFiles.readJson(file, DraftFile.class, "a draft from 'election draft'");
+    return DocumentFiles.readDocument(
+        file,
+        "a draft from 'election draft'",
+        DocumentFiles.MAXIMUM_DERIVED_BYTE_COUNT,
+        bytes -> Json.decode(bytes, DraftFile.class));
   }
 
   public void write(Path file) throws IOException {

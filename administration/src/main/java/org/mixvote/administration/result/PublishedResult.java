@@ -68,7 +68,10 @@ public final class PublishedResult {
 
   public static PublishedResult readFile(Path file) throws IOException {
     return DocumentFiles.readDocument(
-        file, "an exported result.json", bytes -> new PublishedResult(file, bytes));
+        file,
+        "an exported result.json",
+        DocumentFiles.MAXIMUM_DERIVED_BYTE_COUNT,
+        bytes -> new PublishedResult(file, bytes));
   }
 
   /** Compares this file with the export of {@code election}, which was read from {@code source}. */

@@ -7,6 +7,7 @@ import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
@@ -49,6 +50,16 @@ class PublishedResultTest {
             directory.resolve("summary.json"), "{\"format_version\": 1, \"tally\": {}}");
     assertThatThrownBy(() -> PublishedResult.readFile(file))
         .hasMessageContaining("the public page's summary");
+  }
+
+  @Test
+  void readsAnExportThatIsLargerThanAnyManifest() throws IOException {
+    runElection(builder -> builder);
+    byte[] export = Json.encodePretty(currentExport);
+    Path file = Files.writeString(directory.resolve("result.json"), " ".repeat(8 << 20));
+    Files.write(file, export, StandardOpenOption.APPEND);
+
+    assertThat(PublishedResult.readFile(file).compareWithBoard(election, source).passed()).isTrue();
   }
 
   @Test

@@ -12,6 +12,9 @@ import org.mixvote.common.MalformedDataException;
 public final class DocumentFiles {
   public static final int MAXIMUM_BYTE_COUNT = 4 << 20;
 
+  /** For a document that repeats a manifest's content, with indentation and additions. */
+  public static final int MAXIMUM_DERIVED_BYTE_COUNT = 64 << 20;
+
   private DocumentFiles() {}
 
   /** Decodes {@code file}, and adds its path to any {@link MalformedDataException}. */
@@ -27,8 +30,14 @@ public final class DocumentFiles {
   /** Decodes {@code file}, and names the expected {@code kind} of file if it is malformed. */
   public static <T> T readDocument(Path file, String kind, Function<byte[], T> decoder)
       throws IOException {
+    return readDocument(file, kind, MAXIMUM_BYTE_COUNT, decoder);
+  }
+
+  public static <T> T readDocument(
+      Path file, String kind, int maximumByteCount, Function<byte[], T> decoder)
+      throws IOException {
     try {
-      return readDocument(file, decoder);
+      return readDocument(file, maximumByteCount, decoder);
     } catch (MalformedDataException exception) {
       throw new MalformedDataException(
           exception.getMessage() + "; the file must be " + kind, exception);

@@ -21,6 +21,9 @@ import org.mixvote.election.manifest.Manifest;
 public record PageConfiguration(Manifest manifest, List<URI> replicaUrls, List<URI> statusUrls) {
   public static final String FILE_NAME = "election.json";
 
+  /** The file holds the manifest as a string, whose escapes can double its size. */
+  public static final int MAXIMUM_BYTE_COUNT = 3 * Manifest.MAXIMUM_BYTE_COUNT;
+
   private static final int FORMAT_VERSION = 1;
 
   private record Document(
