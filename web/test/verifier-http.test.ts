@@ -4,6 +4,7 @@ import { readFile } from "node:fs/promises";
 import { test, type TestContext } from "node:test";
 import { gzipSync } from "node:zlib";
 import vectors from "../../docs/specification/vectors-3.json";
+import { findProxy } from "../src/verifier/board/proxy";
 import { openSource } from "../src/verifier/board/source";
 import { runCommand, startServer } from "./verifier/command";
 
@@ -79,6 +80,19 @@ test("reads a mirror through http_proxy, and loopback without it", async (contex
   assert.deepEqual([...origins], ["http://mirror.invalid:8080", "http://direct"]);
 });
 
+test("reads the proxy variables as curl does", (context) => {
+  setEnvironment(context, {
+    HTTPS_PROXY: "proxy:3128",
+    no_proxy: "Direct.test, .inner.test,port.test:443,192.0.2.0/24,fd00::1,",
+  });
+  const directHosts = ["a.direct.test.", "inner.test", "port.test", "192.0.2.7", "[fd00::1]"];
+  for (const host of directHosts) assert.equal(findProxy(new URL(`https://${host}`)), "", host);
+  for (const host of ["indirect.test", "port.test:444", "192.0.3.7", "[fd00::2]"]) {
+    assert.equal(findProxy(new URL(`https://${host}`)), "http://proxy:3128", host);
+  }
+  assert.equal(findProxy(new URL("http://mirror.test")), "");
+});
+
 test("a download that fails during a proof blames no trustee", async (context) => {
   const rollId = JSON.parse(readVectorFile("manifest.json").toString()).roll.hash;
   const url = await startServer(context, (request, response) => {
@@ -88,6 +102,13 @@ test("a download that fails during a proof blames no trustee", async (context) =
   });
   const { status, stdout } = await verifyMirror(url);
   assert.equal(status, 1);
-  assert.match(stdout, /^FAILED proofs: blob\.chunk: /m);
-  assert.doesNotMatch(stdout, /Misconduct/);
+  assert.match(stdout, /^FAILED read: blob\.chunk: .*\nThe check proofs is incomplete/m);
+  assert.doesNotMatch(stdout, /Misconduct|FAILED proofs/);
+});
+
+test("a firewall's page is no manifest of another election", async (context) => {
+  const url = await startServer(context, (_, response) => response.end("\n<!doctype html>"));
+  const { status, stdout } = await verifyMirror(url);
+  assert.equal(status, 1);
+  assert.match(stdout, /^FAILED read: file\.unavailable: .*HTML page/m);
 });

@@ -112,10 +112,23 @@ export function buildSuccessReport(
   };
 }
 
+/** The rules that a mirror or a network can break for a valid election. */
+const READ_RULES = [
+  "file.missing",
+  "file.unavailable",
+  "file.size",
+  "blob.descriptor",
+  "blob.chunk",
+];
+
+function formatCheck({ name, passed, detail, broken_rule }: CheckResult): string {
+  return READ_RULES.includes(broken_rule ?? "")
+    ? `FAILED read: ${detail}\nThe check ${name} is incomplete, because the source has not supplied this file intact.`
+    : `${passed ? "ok    " : "FAILED"} ${name}: ${detail}`;
+}
+
 export function formatReport(report: Report): string {
-  const lines = report.checks.map(
-    ({ name, passed, detail }) => `${passed ? "ok    " : "FAILED"} ${name}: ${detail}`,
-  );
+  const lines = report.checks.map(formatCheck);
   if (report.facts) lines.push("", ...formatFacts(report.facts), "");
   for (const [id, { choices, blank }] of Object.entries(report.tally)) {
     const totals = [...Object.entries(choices), ["(blank)", blank]].map((total) => total.join(" "));

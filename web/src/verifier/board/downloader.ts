@@ -13,6 +13,7 @@ const MAXIMUM_RETRY_DELAY_MS = 300_000;
 const MAXIMUM_ATTEMPT_COUNT = 10;
 /** The default of 250 ms abandons a working address on a link with a longer round trip. */
 const ADDRESS_TIMEOUT_MS = 2000;
+const TEXT_PATHS = ["manifest.json", "checkpoint"];
 
 /** A status that a later attempt may not get. */
 class TransientStatusError extends Error {
@@ -31,8 +32,16 @@ function parseRetryAfterMs(headers: Headers): number {
   return Date.parse(value) - (Date.parse(headers.get("date") ?? "") || Date.now()) || 0;
 }
 
+/** `fetch` wraps the reason of a failure, or the reason for each address. */
+function describeCause(error: unknown): string {
+  if (error instanceof AggregateError) return error.errors.map(describeCause).join("; ");
+  const { cause } = error as Error;
+  return cause ? describeCause(cause) : String(error);
+}
+
 async function requireSuccess(url: URL, { status, headers, body }: Response): Promise<void> {
-  if (status === 200) return;
+  // Status 203 comes from a proxy.
+  if (status === 200 || status === 203) return;
   await body?.cancel();
   if (status === 408 || status === 429 || status >= 500) {
     throw new TransientStatusError(status, parseRetryAfterMs(headers));
@@ -47,7 +56,7 @@ export class Downloader {
 
   constructor(private readonly baseUrl: URL) {
     setDefaultAutoSelectFamilyAttemptTimeout(ADDRESS_TIMEOUT_MS);
-    this.fetch = createFetch(baseUrl);
+    this.fetch = createFetch();
   }
 
   /** Retries network errors and transient statuses. */
@@ -57,6 +66,12 @@ export class Downloader {
     for (let failureCount = 1; ; failureCount++) {
       try {
         const bytes = await this.downloadWithTimeout(url, maximumByteCount);
+        // Binary files can start with any byte.
+        requireCheck(
+          !TEXT_PATHS.includes(path) || !/^\s*</.test(Buffer.from(bytes).toString("latin1")),
+          "file.unavailable",
+          `${url} is an HTML page, as from a firewall or a login`,
+        );
         this.completedCount++;
         return bytes;
       } catch (error) {
@@ -69,7 +84,7 @@ export class Downloader {
         requireCheck(
           failureCount < MAXIMUM_ATTEMPT_COUNT,
           "file.unavailable",
-          `${url} failed ${failureCount} times: ${(error as Error).cause ?? error}`,
+          `${url} failed ${failureCount} times: ${describeCause(error)}`,
         );
         // Without Retry-After, doubling outlasts a rate limit's window.
         const backoffMs =

@@ -1,13 +1,46 @@
-/** Follows the variables http_proxy, https_proxy, all_proxy and no_proxy, in either letter case. */
-import { getProxyForUrl } from "proxy-from-env";
+/** Follows the variables http_proxy, https_proxy, all_proxy and no_proxy as curl reads them. */
+import { BlockList, isIP } from "node:net";
 
 const LOOPBACK_HOST = /^(localhost|127(\.\d+){3}|\[::1\])$/;
 
 export type Fetch = (url: URL, options: RequestInit) => Promise<Response>;
 
+function readVariable(name: string): string {
+  return process.env[name]?.trim() || process.env[name.toUpperCase()]?.trim() || "";
+}
+
+function isInNetwork(address: string, network: string): boolean {
+  const [base = "", prefixLength] = network.replace(/[[\]]/g, "").split("/");
+  const family = isIP(address) === 4 ? "ipv4" : "ipv6";
+  const list = new BlockList();
+  try {
+    list.addSubnet(base, Number(prefixLength ?? (family === "ipv4" ? 32 : 128)), family);
+  } catch {
+    // The entry is a name, or a network of the other family.
+    return false;
+  }
+  return list.check(address, family);
+}
+
+/** An entry is `*`, a network, or a domain with its subdomains and an optional port. */
+function matchesEntry(entry: string, url: URL): boolean {
+  const host = url.hostname.replace(/[[\]]|\.$/g, "");
+  const port = url.port || (url.protocol === "https:" ? "443" : "80");
+  const pattern = isIP(entry) ? entry : entry.replace(new RegExp(`:${port}$`), "");
+  if (entry === "*") return true;
+  return isIP(host)
+    ? isInNetwork(host, pattern)
+    : `.${host}`.endsWith(`.${pattern.toLowerCase().replace(/^\*?\.|\.$/g, "")}`);
+}
+
 /** Returns an empty string for a direct connection. A proxy cannot reach this machine's loopback. */
-function findProxy(url: URL): string {
-  return LOOPBACK_HOST.test(url.hostname) ? "" : getProxyForUrl(url.href);
+export function findProxy(url: URL): string {
+  const exclusions = readVariable("no_proxy").split(/[,\s]+/);
+  if (LOOPBACK_HOST.test(url.hostname) || exclusions.some((entry) => matchesEntry(entry, url))) {
+    return "";
+  }
+  const proxy = readVariable(url.protocol.replace(":", "_proxy")) || readVariable("all_proxy");
+  return proxy === "" || proxy.includes("://") ? proxy : `http://${proxy}`;
 }
 
 async function createProxyFetch(): Promise<Fetch> {
@@ -15,6 +48,8 @@ async function createProxyFetch(): Promise<Fetch> {
   const dispatcher = new undici.Agent({
     factory(origin) {
       const uri = findProxy(new URL(origin));
+      if (uri && !/^https?:/i.test(uri))
+        throw new Error("the proxy must be an HTTP or HTTPS proxy");
       // Proxies commonly admit CONNECT only to port 443, so plain HTTP is not tunnelled.
       return uri ? new undici.ProxyAgent({ uri, proxyTunnel: false }) : new undici.Pool(origin);
     },
@@ -24,10 +59,8 @@ async function createProxyFetch(): Promise<Fetch> {
 }
 
 /** Node.js's own `fetch` ignores the variables. A redirect can change the scheme and the host. */
-export function createFetch(baseUrl: URL): Fetch {
-  const hasProxy = ["http:", "https:"].some((protocol) =>
-    findProxy(new URL(`${protocol}//${baseUrl.host}`)),
-  );
+export function createFetch(): Fetch {
+  const hasProxy = ["http_proxy", "https_proxy", "all_proxy"].some(readVariable);
   if (!hasProxy) return (url, options) => fetch(url, options);
   const proxyFetch = createProxyFetch();
   return async (url, options) => (await proxyFetch)(url, options);

@@ -81,6 +81,19 @@ class AuditorCommandsTest {
   }
 
   @Test
+  void missingBlobIsReportedAsAFailedRead() throws IOException {
+    for (Path file : Directories.listFiles(fixture.resolvePath("auditor/archive/blob"))) {
+      if (!file.toString().contains(fixture.readManifest().getRollReference().id().toHex())) {
+        Files.delete(file);
+      }
+    }
+
+    assertThat(fixture.runCommand("audit" + boardOptions).output())
+        .contains("FAILED read: ", "The check files is incomplete", "NOT verified")
+        .doesNotContain("FAILED files");
+  }
+
+  @Test
   void dataDirectoryWithoutInitIsReadWithACopyOfTheManifest() throws IOException {
     Directories.deleteDirectory(fixture.resolvePath("replica-1/data/pinned"));
     String command = "audit" + boardOptions.replace("auditor/archive", "replica-1/data");

@@ -5,6 +5,7 @@ import java.time.Instant;
 import java.time.temporal.ChronoUnit;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 import org.mixvote.audit.AuditCheck;
 import org.mixvote.audit.facts.FactsText;
 import org.mixvote.cli.TallyText;
@@ -21,6 +22,10 @@ record AuditDocument(
     String electionId,
     @JsonUnwrapped AuditSummary summary) {
   private static final int FORMAT_VERSION = 1;
+
+  /** The rules that a mirror or a network can break for a valid election. */
+  private static final Set<String> READ_RULES =
+      Set.of("file.missing", "file.unavailable", "file.size", "blob.descriptor", "blob.chunk");
 
   static AuditDocument create(
       Instant time, List<String> sources, Hash electionId, AuditSummary summary) {
@@ -56,6 +61,10 @@ record AuditDocument(
   }
 
   private static String formatCheck(AuditCheck check) {
+    if (!check.passed() && READ_RULES.contains(check.brokenRule())) {
+      return "FAILED read: %s\nBroken rule: %s\nThe check %s is incomplete, because no source has supplied this file intact."
+          .formatted(check.detail(), check.brokenRule(), check.name());
+    }
     return check.passed()
         ? "ok     %s: %s".formatted(check.name(), check.detail())
         : "FAILED %s: %s\nBroken rule: %s"

@@ -10,7 +10,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
-import java.util.function.BooleanSupplier;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.mixvote.audit.source.BoardCopy;
 import org.mixvote.audit.source.BoardReader;
@@ -24,6 +24,8 @@ import org.mixvote.tlog.blob.BlobReference;
 import org.mixvote.tlog.checkpoint.CertifiedCheckpoint;
 import org.mixvote.tlog.merkle.PrefixProof;
 import org.mixvote.transport.Futures;
+import org.mixvote.transport.http.DownloadRetrier;
+import org.mixvote.transport.http.DownloadRetrier.Attempt;
 import org.mixvote.transport.http.HttpStatusException;
 
 /**
@@ -35,16 +37,14 @@ public final class BoardSource extends BoardReader implements AutoCloseable {
   private static final int MAXIMUM_OVERLOAD_ATTEMPT_COUNT = 30;
   private static final int MAXIMUM_NETWORK_ATTEMPT_COUNT = 2;
 
-  @FunctionalInterface
-  private interface Attempt<T> {
-    T readCopies() throws IOException;
-  }
-
   private final ServerPool<BoardCopy> copies;
   private final List<BoardCopy> members;
   private final Optional<Path> directory;
 
   private final Optional<BoardCopy> cache;
+
+  /** Present if a copy is at a public URL, whose server may impose long waits. */
+  private final Optional<DownloadRetrier> retrier;
 
   /**
    * How many copies may claim an overload without causing a retry. It is 0 unless the copies are a
@@ -63,6 +63,11 @@ public final class BoardSource extends BoardReader implements AutoCloseable {
     this.members = members;
     this.directory = directory;
     this.cache = cache;
+    this.retrier =
+        members.stream()
+                .anyMatch(copy -> copy instanceof HttpCopy http && http.downloader() != null)
+            ? Optional.of(new DownloadRetrier())
+            : Optional.empty();
   }
 
   public static BoardSource openDirectory(Path directory) {
@@ -141,17 +146,23 @@ public final class BoardSource extends BoardReader implements AutoCloseable {
 
   @Override
   protected <T> T callAnyCopy(CopyCall<T> call) throws IOException {
-    return retryCall(
+    Attempt<T> attempt =
         () ->
             faultCount > 0
                 ? copies.callFastest(call::callCopy)
-                : copies.callFastestOfAll(call::callCopy),
-        () -> false);
+                : copies.callFastestOfAll(call::callCopy);
+    return retrier.isPresent()
+        ? retrier.get().callWithRetries(attempt)
+        : retryCall(attempt, _ -> false);
   }
 
   @Override
   protected <T> Responses<T> callAllCopies(CopyCall<T> call) throws IOException {
-    return callAllCopies(call, HttpCopy.REQUEST_TIMEOUT);
+    // The retrier acts only when every copy has failed, and so suffices for a single one.
+    Duration retryTimeout =
+        retrier.isPresent() && members.size() == 1 ? Duration.ZERO : HttpCopy.REQUEST_TIMEOUT;
+    Attempt<Responses<T>> attempt = () -> callAllCopies(call, retryTimeout);
+    return retrier.isPresent() ? retrier.get().callWithRetries(attempt) : attempt.download();
   }
 
   /**
@@ -160,7 +171,10 @@ public final class BoardSource extends BoardReader implements AutoCloseable {
   <T> Responses<T> callAllCopies(CopyCall<T> call, Duration retryTimeout) throws IOException {
     long deadlineNanos = System.nanoTime() + retryTimeout.toNanos();
     return copies.callAll(
-        copy -> retryCall(() -> call.callCopy(copy), () -> System.nanoTime() - deadlineNanos >= 0));
+        copy ->
+            retryCall(
+                () -> call.callCopy(copy),
+                delay -> System.nanoTime() + delay.toNanos() - deadlineNanos >= 0));
   }
 
   @Override
@@ -180,17 +194,23 @@ public final class BoardSource extends BoardReader implements AutoCloseable {
     return callAnyCopy(call);
   }
 
-  private <T> T retryCall(Attempt<T> attempt, BooleanSupplier isExpired) throws IOException {
+  /** {@code expiresWithin} tells whether the time for retries ends before a delay does. */
+  private <T> T retryCall(Attempt<T> attempt, Predicate<Duration> expiresWithin)
+      throws IOException {
     for (int attemptCount = 1; ; attemptCount++) {
       try {
-        return attempt.readCopies();
+        return attempt.download();
       } catch (InterruptedIOException exception) {
         throw exception;
       } catch (IOException exception) {
-        if (isExpired.getAsBoolean()) {
+        Duration delay =
+            retrier.isPresent() && exception.getCause() instanceof HttpStatusException status
+                ? status.getRetryAfter().orElse(Duration.ZERO)
+                : Duration.ZERO;
+        if (expiresWithin.test(delay)) {
           throw exception;
         } else if (isOverloaded(exception) && attemptCount < MAXIMUM_OVERLOAD_ATTEMPT_COUNT) {
-          Futures.sleep(HttpStatusException.RETRY_AFTER);
+          Futures.sleep(delay.isZero() ? HttpStatusException.RETRY_AFTER : delay);
         } else if (members.stream().noneMatch(HttpCopy.class::isInstance)
             || attemptCount >= MAXIMUM_NETWORK_ATTEMPT_COUNT) {
           throw exception;

@@ -3,13 +3,18 @@ package org.mixvote.client.board;
 import io.vertx.core.Vertx;
 import java.io.IOException;
 import java.net.URI;
+import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
 import org.mixvote.audit.source.BoardCopy;
 import org.mixvote.audit.source.ResourceException;
 import org.mixvote.tlog.BoardPaths;
 import org.mixvote.transport.Futures;
+import org.mixvote.transport.http.DownloadRetrier;
+import org.mixvote.transport.http.Downloader;
 import org.mixvote.transport.http.HttpEndpoint;
 import org.mixvote.transport.http.HttpStatusException;
 import org.mixvote.transport.http.Response;
@@ -21,23 +26,33 @@ import org.mixvote.transport.http.TransferDeadline;
  * IOException whose cause is the {@link HttpStatusException}.
  *
  * @param uploadWindow is per replica, so that one that stalls delays no upload to another
+ * @param downloader reads from a public URL; null for a node listener
  */
-record HttpCopy(HttpEndpoint endpoint, TransferWindow uploadWindow) implements BoardCopy {
+record HttpCopy(HttpEndpoint endpoint, TransferWindow uploadWindow, @Nullable Downloader downloader)
+    implements BoardCopy {
   static final Duration REQUEST_TIMEOUT = Duration.ofSeconds(30);
 
   /** A node listener's transfer timeout. */
   static final Duration UPLOAD_TIMEOUT = Duration.ofSeconds(60);
 
   private static final Duration UPLOAD_TARGET_DURATION = Duration.ofSeconds(10);
+  private static final Pattern HTML_START = Pattern.compile("\\s*<");
 
   HttpCopy(HttpEndpoint endpoint) {
-    this(endpoint, new TransferWindow(UPLOAD_TARGET_DURATION));
+    this(endpoint, new TransferWindow(UPLOAD_TARGET_DURATION), null);
   }
 
   static List<HttpCopy> openUrls(Vertx vertx, List<URI> urls) {
+    // Every file is authenticated by its content, so any redirect is followed.
     return urls.stream()
         .distinct()
-        .map(url -> new HttpCopy(HttpEndpoint.open(vertx, url)))
+        .map(url -> HttpEndpoint.open(vertx, url))
+        .map(
+            endpoint ->
+                new HttpCopy(
+                    endpoint,
+                    new TransferWindow(UPLOAD_TARGET_DURATION),
+                    new Downloader(vertx, endpoint, _ -> true)))
         .toList();
   }
 
@@ -49,6 +64,9 @@ record HttpCopy(HttpEndpoint endpoint, TransferWindow uploadWindow) implements B
 
   @Override
   public byte[] readBytes(String path, int maximumByteCount) throws IOException {
+    if (downloader != null) {
+      return downloadBytes(downloader, path, maximumByteCount);
+    }
     // A reader awaits every copy's checkpoint, so no copy may prolong that request.
     return awaitBody(
         path,
@@ -75,31 +93,64 @@ record HttpCopy(HttpEndpoint endpoint, TransferWindow uploadWindow) implements B
 
   @Override
   public void close() {
-    endpoint.close();
+    if (downloader == null) {
+      endpoint.close();
+    } else {
+      downloader.close();
+    }
+  }
+
+  private byte[] downloadBytes(Downloader source, String path, int maximumByteCount)
+      throws IOException {
+    byte[] bytes =
+        convertFailures(
+            path,
+            () ->
+                path.equals(BoardPaths.CHECKPOINT)
+                    ? source.downloadCurrentFile("/" + path, maximumByteCount, REQUEST_TIMEOUT)
+                    : source.downloadFile("/" + path, maximumByteCount, REQUEST_TIMEOUT));
+    // Binary files can start with any byte.
+    if ((path.equals(BoardPaths.MANIFEST) || path.equals(BoardPaths.CHECKPOINT))
+        && HTML_START.matcher(new String(bytes, StandardCharsets.ISO_8859_1)).lookingAt()) {
+      throw new ResourceException(
+          "file.unavailable",
+          getLocation(path) + ": the response is an HTML page, as from a firewall or a login");
+    }
+    return bytes;
   }
 
   private byte[] awaitBody(String path, CompletableFuture<Response> response) throws IOException {
     try {
-      return Futures.await(response).getBody();
+      return convertFailures(path, () -> Futures.await(response).getBody());
+    } finally {
+      // Aborts the request if this thread was interrupted.
+      response.cancel(false);
+    }
+  }
+
+  private byte[] convertFailures(String path, DownloadRetrier.Attempt<byte[]> request)
+      throws IOException {
+    try {
+      return request.download();
     } catch (HttpStatusException exception) {
-      throw new ResourceException(
-          exception.getStatusCode() == 404 ? "file.missing" : "file.unavailable",
+      int statusCode = exception.getStatusCode();
+      String message =
           "%s: status %s (%s): %s"
               .formatted(
-                  getLocation(path),
-                  exception.getStatusCode(),
-                  exception.getErrorCode(),
-                  exception.getMessage()),
-          exception);
+                  getLocation(path), statusCode, exception.getErrorCode(), exception.getMessage());
+      // A transient status says nothing about the file, so no reader may look for a substitute.
+      throw downloader != null && DownloadRetrier.isTransientStatus(statusCode)
+          ? new IOException(message, exception)
+          : new ResourceException(
+              statusCode == 404 || statusCode == 410 ? "file.missing" : "file.unavailable",
+              message,
+              exception);
     } catch (IOException exception) {
       if (exception.getCause() instanceof ResponseSizeException cause) {
         throw new ResourceException(
             "file.size", getLocation(path) + ": " + cause.getMessage(), exception);
       }
       throw exception;
-    } finally {
-      // Aborts the request if this thread was interrupted.
-      response.cancel(false);
     }
   }
 }

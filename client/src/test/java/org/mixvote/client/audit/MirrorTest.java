@@ -6,8 +6,11 @@ import static org.mixvote.client.audit.SampleElection.ELECTION;
 import static org.mixvote.client.audit.SampleElection.TALLY;
 import static org.mixvote.election.participant.TrusteeId.ofMixer;
 
+import io.vertx.core.Handler;
 import io.vertx.core.Vertx;
 import io.vertx.core.buffer.Buffer;
+import io.vertx.core.http.HttpServerRequest;
+import io.vertx.core.http.HttpServerResponse;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -19,7 +22,10 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -115,6 +121,43 @@ class MirrorTest {
 
     assertThat(download.resolve(BoardPaths.CHECKPOINT))
         .hasSameBinaryContentAs(mirror.directory.resolve(BoardPaths.CHECKPOINT));
+  }
+
+  @Test
+  void verifiesAMirrorBehindAFirewallARedirectAndARateLimit() throws IOException {
+    publishAfter(() -> run.finishElection(TALLY));
+    Set<String> refusedPaths = ConcurrentHashMap.newKeySet();
+    Map<String, Integer> statusByPath = Map.of(BoardPaths.CHECKPOINT, 429, getReplyPath(0), 502);
+    URI url =
+        startServer(
+            request -> {
+              String path = request.path().substring(1);
+              HttpServerResponse response = request.response();
+              if (request.getHeader("user-agent") == null) {
+                response.setStatusCode(403);
+              } else if (statusByPath.containsKey(path) && refusedPaths.add(path)) {
+                response.setStatusCode(statusByPath.get(path)).putHeader("retry-after", "2");
+              } else if (path.contains(".p/") && refusedPaths.add("partial tile")) {
+                response.setStatusCode(429);
+              } else {
+                response.setStatusCode(307).putHeader("location", mirror.getUrl() + path);
+              }
+              response.end();
+            });
+
+    assertTally(auditSource(BoardSource.openUrls(vertx, List.of(url))));
+    assertThat(refusedPaths).hasSize(3);
+    assertThat(mirror.requestedPaths)
+        .allSatisfy(path -> assertThat(mirror.directory.resolve(path)).exists());
+  }
+
+  @Test
+  void firewallPageIsNoManifestOfAnotherElection() throws IOException {
+    URI url = startServer(request -> request.response().end("\n<!doctype html>"));
+
+    assertThat(auditSource(BoardSource.openUrls(vertx, List.of(url))).checks())
+        .map(AuditCheck::brokenRule)
+        .containsExactly("file.unavailable");
   }
 
   @Test
@@ -353,6 +396,17 @@ class MirrorTest {
     assertTally(auditSource(openSource(mirror)));
     assertThat(auditSource(BoardSource.openDirectory(mirror.directory)).getFailure().orElseThrow())
         .contains(checkpoint + ": the file is not the canonical note");
+  }
+
+  private URI startServer(Handler<HttpServerRequest> handler) {
+    return URI.create(
+        "http://127.0.0.1:"
+            + vertx
+                .createHttpServer()
+                .requestHandler(handler)
+                .listen(0, "127.0.0.1")
+                .await()
+                .actualPort());
   }
 
   /** Returns the last tile of level 0. */

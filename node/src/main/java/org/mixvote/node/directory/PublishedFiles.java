@@ -1,12 +1,12 @@
 package org.mixvote.node.directory;
 
+import io.vertx.core.Vertx;
 import java.io.Closeable;
 import java.io.IOException;
-import java.io.InputStream;
-import java.net.HttpURLConnection;
 import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.EnumMap;
 import java.util.List;
@@ -15,10 +15,17 @@ import java.util.Set;
 import org.mixvote.common.DurableFiles;
 import org.mixvote.common.Hash;
 import org.mixvote.common.MalformedDataException;
+import org.mixvote.common.UrlAuthority;
 import org.mixvote.election.json.DocumentFiles;
 import org.mixvote.election.manifest.Manifest;
 import org.mixvote.election.participant.Role;
 import org.mixvote.math.Point;
+import org.mixvote.transport.VertxFactory;
+import org.mixvote.transport.http.DownloadRetrier;
+import org.mixvote.transport.http.Downloader;
+import org.mixvote.transport.http.HttpEndpoint;
+import org.mixvote.transport.http.HttpStatusException;
+import org.mixvote.transport.http.ResponseSizeException;
 
 /**
  * Downloads a node's public files from the directory in which the officials publish them. The
@@ -27,10 +34,12 @@ import org.mixvote.math.Point;
 public final class PublishedFiles implements Closeable {
   private static final String ADDRESSES_FILE_NAME = "addresses.json";
   private static final Set<String> LOOPBACK_HOSTS = Set.of("127.0.0.1", "localhost", "[::1]");
-  private static final int TIMEOUT_MS = 30_000;
+  private static final Duration BASE_TIMEOUT = Duration.ofSeconds(30);
+  private static final int MINIMUM_BYTE_COUNT_PER_SECOND = 32 << 10;
   private static final int MAXIMUM_ROLL_HEADER_BYTE_COUNT = 64;
 
   private final List<Path> temporaryFiles = new ArrayList<>();
+  private final DownloadRetrier retrier = new DownloadRetrier();
 
   /**
    * Returns {@code givenFiles} with each file that a node of {@code role} lacks. The addresses file
@@ -39,8 +48,7 @@ public final class PublishedFiles implements Closeable {
   public NodeSettings completeSettings(
       URI baseUrl, Role role, Path dataDirectory, Hash electionId, Map<NodeFile, Path> givenFiles)
       throws IOException {
-    // The addresses file decides where this node listens, and no hash covers it.
-    if (!"https".equals(baseUrl.getScheme()) && !LOOPBACK_HOSTS.contains(baseUrl.getHost())) {
+    if (!isAuthenticUrl(baseUrl)) {
       throw new MalformedDataException("--from is " + baseUrl + ", expected an https URL");
     }
     DurableFiles.createDirectories(dataDirectory);
@@ -53,8 +61,8 @@ public final class PublishedFiles implements Closeable {
     }
     Manifest manifest = new NodeSettings(dataDirectory, electionId, files).readManifest();
     if (role == Role.REPLICA && !files.containsKey(NodeFile.ROLL)) {
-      long maximumByteCount =
-          (long) manifest.getRollSize() * Point.BYTE_COUNT + MAXIMUM_ROLL_HEADER_BYTE_COUNT;
+      int maximumByteCount =
+          manifest.getRollSize() * Point.BYTE_COUNT + MAXIMUM_ROLL_HEADER_BYTE_COUNT;
       files.put(NodeFile.ROLL, downloadFile(baseUrl, "roll.bin", maximumByteCount, dataDirectory));
     }
     Path addressesFile = dataDirectory.resolve(ADDRESSES_FILE_NAME);
@@ -76,38 +84,51 @@ public final class PublishedFiles implements Closeable {
     }
   }
 
-  private Path downloadFile(URI baseUrl, String name, long maximumByteCount, Path directory)
+  /** The addresses file decides where this node listens, and no hash covers it. */
+  private static boolean isAuthenticUrl(URI url) {
+    return UrlAuthority.isHttpUrl(url)
+        && ("https".equals(url.getScheme())
+            || LOOPBACK_HOSTS.contains(UrlAuthority.ofHttpUrl(url).host()));
+  }
+
+  private Path downloadFile(URI baseUrl, String name, int maximumByteCount, Path directory)
       throws IOException {
-    URI url = URI.create(baseUrl.toString().replaceFirst("/?$", "/") + name);
     Path file = directory.resolve("downloaded-" + name);
     temporaryFiles.add(file);
-    HttpURLConnection connection = (HttpURLConnection) url.toURL().openConnection();
-    connection.setConnectTimeout(TIMEOUT_MS);
-    connection.setReadTimeout(TIMEOUT_MS);
-    try {
-      if (connection.getResponseCode() != HttpURLConnection.HTTP_OK) {
-        throw new IOException("the status is " + connection.getResponseCode() + ", expected 200");
-      }
-      try (InputStream input = connection.getInputStream()) {
-        DurableFiles.writeFile(
-            file,
-            output -> {
-              byte[] buffer = new byte[1 << 16];
-              long byteCount = 0;
-              for (int count = input.read(buffer); count >= 0; count = input.read(buffer)) {
-                byteCount += count;
-                if (byteCount > maximumByteCount) {
-                  throw new IOException("it has more than " + maximumByteCount + " bytes");
-                }
-                output.write(buffer, 0, count);
-              }
-            });
-      }
+    Vertx vertx = VertxFactory.createVertx(1);
+    // A redirect must not replace TLS by a listener that any local user can open.
+    try (Downloader downloader =
+        new Downloader(
+            vertx,
+            HttpEndpoint.open(vertx, baseUrl),
+            target ->
+                "https".equals(target.getScheme())
+                    || (isAuthenticUrl(target) && !"https".equals(baseUrl.getScheme())))) {
+      DurableFiles.writeFile(
+          file,
+          retrier.callWithRetries(
+              () -> downloadBytes(downloader, baseUrl, name, maximumByteCount)));
       return file;
-    } catch (IOException failure) {
-      throw new IOException("cannot download " + url + ": " + failure.getMessage(), failure);
     } finally {
-      connection.disconnect();
+      vertx.close();
+    }
+  }
+
+  private static byte[] downloadBytes(
+      Downloader downloader, URI baseUrl, String name, int maximumByteCount) throws IOException {
+    Duration timeout = BASE_TIMEOUT.plusSeconds(maximumByteCount / MINIMUM_BYTE_COUNT_PER_SECOND);
+    String prefix = "cannot download " + baseUrl.toString().replaceFirst("/?$", "/") + name;
+    try {
+      return downloader.downloadCurrentFile("/" + name, maximumByteCount, timeout);
+    } catch (HttpStatusException status) {
+      throw new IOException(
+          "%s: the status is %s, expected 200 (%s)"
+              .formatted(prefix, status.getStatusCode(), status.getMessage()),
+          status);
+    } catch (IOException failure) {
+      throw failure.getCause() instanceof ResponseSizeException
+          ? new IOException(prefix + ": it has more than " + maximumByteCount + " bytes", failure)
+          : failure;
     }
   }
 }

@@ -8,7 +8,6 @@ import io.vertx.core.http.HttpClientRequest;
 import io.vertx.core.http.HttpClientResponse;
 import io.vertx.core.http.HttpMethod;
 import io.vertx.core.http.RequestOptions;
-import java.io.IOException;
 import java.net.URI;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -196,7 +195,7 @@ final class ClientExchange {
     if (!result.isDone()) {
       String url = baseUrl.getScheme() + "://" + baseUrl.getRawAuthority() + options.getURI();
       result.completeExceptionally(
-          new IOException(
+          new RequestFailedException(
               options.getMethod()
                   + " "
                   + url

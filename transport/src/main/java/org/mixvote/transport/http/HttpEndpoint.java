@@ -232,6 +232,21 @@ public final class HttpEndpoint implements AutoCloseable {
         /* extendsTimeout= */ true);
   }
 
+  CompletableFuture<Response> sendGet(
+      RequestOptions options,
+      String path,
+      int maximumResponseByteCount,
+      Duration timeout,
+      boolean extendsTimeout) {
+    return sendRequest(
+        options.setMethod(HttpMethod.GET),
+        path,
+        new byte[0],
+        maximumResponseByteCount,
+        timeout,
+        extendsTimeout);
+  }
+
   public CompletableFuture<Response> post(
       String path, byte[] body, int maximumResponseByteCount, Duration timeout) {
     return sendRequest(

@@ -62,13 +62,20 @@ public final class HttpStatusException extends RuntimeException {
     return exception;
   }
 
+  HttpStatusException withRequestedDelay(Duration delay) {
+    HttpStatusException copy =
+        new HttpStatusException(statusCode, errorCode, String.valueOf(getMessage()), details);
+    copy.requestedDelay = delay;
+    return copy;
+  }
+
   /** Returns the unresolved target of a redirect. */
   Optional<String> getLocation() {
     return Optional.ofNullable(location);
   }
 
   /** Returns the response's {@code Retry-After}, which an untrusted server may make arbitrary. */
-  public Optional<Duration> getRequestedDelay() {
+  Optional<Duration> getRequestedDelay() {
     return Optional.ofNullable(requestedDelay);
   }
 

@@ -1,0 +1,46 @@
+# Working in operators' networks
+
+Six faults that other projects' users reported were reproduced by scripts. Each was fixed as a class.
+
+## Names
+
+Vert.x's DNS client reads the hosts file once, ignores the name service switch, and connects to the first address only.
+`java.net.URI` gives no host for `vote_replica_1` or `replica.1`.
+
+| Option | Why it was not chosen |
+| --- | --- |
+| `vertx.disableDnsResolver` alone | `getaddrinfo` would block an event loop, and still yields one address. It is set, but sees only literals and HTTPS proxies |
+| Vert.x's load balancer over all addresses | It rotates requests over dead addresses too |
+| Racing real requests | A request also waits for the pool, so a busy peer would get a second mutual TLS connection |
+
+`AddressSelector` looks names up on other threads, races bare TCP connections if there are several addresses, and passes a literal to
+Vert.x. A request never waits for a refresh, and a literal bypasses it. Its cost on the count was not measured separately.
+The JDK refuses to match a certificate to a name with an underscore. That stays, because the alternative is our own host name verification;
+node links pin keys and are not affected.
+
+## Downloads
+
+The audit retried 30 times a second apart whatever `Retry-After` said, and printed `FAILED proofs` for a 429. `Downloader` follows redirects and
+sends nothing during a requested pause, but fails at once meanwhile, so that another source can answer. `DownloadRetrier` waits only when all
+sources have failed. Node listeners keep their short retries: a Byzantine replica must not dictate a wait. With 30 requests a minute, the stored
+election now costs the Java audit one refused request.
+
+A 429 for the wider tile that replaces a deleted partial one was reported as the partial tile's 404. A transient status is therefore no
+`ResourceException`. `proxy-from-env` was dropped from the second verifier: it speaks TLS to a proxy without a scheme, and its `no_proxy=test` does
+not cover `a.test`, both unlike curl. `init --from` now holds the roll in memory instead of streaming it, to share this client.
+
+## RocksDB
+
+Its Java binding has no `errno`, and `strerror` is translated. Comparing with `strerror` at run time was rejected, since "While pread" would remain
+a decision on English text. `DamageDetector` reads the file that the error names. One behaviour changed: EIO on a write, with readable files, now
+stops the replica instead of rebuilding its database. Jackson's English messages still select the wording of a hint, never a decision.
+
+Read-only mode is undefined beside a writer, so `SharedDatabase` opens a secondary instance, and opens it again if a file vanished meanwhile.
+Only a directory that stays unchanged for 1.5 s falls back to read-only mode, for a corrupt WAL.
+
+## Board time and file sizes
+
+A first version made a node with a future tick report "not ready" to its peers, and `status` then claimed that too few mixers were left. Only
+`/readyz`, `status` and an alert report it. The audits do not compare the board's time with their own clock.
+
+A manifest of 3.3 MB gave a result of 7.4 MB, above the reader's 4 MiB. The draft and the page's `election.json` (1 MiB in `page verify`) had the same fault.

@@ -1,0 +1,163 @@
+package org.mixvote.transport.http;
+
+import io.vertx.core.Vertx;
+import io.vertx.core.http.RequestOptions;
+import java.io.IOException;
+import java.net.URI;
+import java.net.URISyntaxException;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+import org.mixvote.common.MalformedDataException;
+import org.mixvote.common.UrlAuthority;
+import org.mixvote.transport.Futures;
+
+/**
+ * Reads public files from a web server, which may be behind caches, redirects and rate limits. It
+ * makes one attempt; {@link DownloadRetrier} makes more. Blocking and thread-safe.
+ */
+public final class Downloader implements AutoCloseable {
+  private static final int MAXIMUM_REDIRECT_COUNT = 10;
+  private static final int MAXIMUM_RETAINED_ORIGIN_COUNT = 16;
+
+  /** A response that asks this client to send nothing until {@code endNanos}. */
+  private record Pause(HttpStatusException refusal, long endNanos) {}
+
+  private final Vertx vertx;
+  private final HttpEndpoint endpoint;
+  private final Predicate<URI> redirectFilter;
+  private final Map<URI, HttpEndpoint> endpointsByOrigin = new HashMap<>();
+  private volatile @Nullable Pause pause;
+
+  /** Takes over {@code endpoint}, and follows the redirects that {@code redirectFilter} accepts. */
+  public Downloader(Vertx vertx, HttpEndpoint endpoint, Predicate<URI> redirectFilter) {
+    this.vertx = vertx;
+    this.endpoint = endpoint;
+    this.redirectFilter = redirectFilter;
+  }
+
+  /** Reads an immutable file, with a {@link TransferDeadline}. */
+  public byte[] downloadFile(String path, int maximumByteCount, Duration timeout)
+      throws IOException {
+    return download(path, maximumByteCount, timeout, /* isMutable= */ false);
+  }
+
+  /** Reads a small file that changes, so caches must revalidate it. */
+  public byte[] downloadCurrentFile(String path, int maximumByteCount, Duration timeout)
+      throws IOException {
+    return download(path, maximumByteCount, timeout, /* isMutable= */ true);
+  }
+
+  @Override
+  public synchronized void close() {
+    endpoint.close();
+    endpointsByOrigin.values().forEach(HttpEndpoint::close);
+  }
+
+  private byte[] download(String path, int maximumByteCount, Duration timeout, boolean isMutable)
+      throws IOException {
+    requireNoPause();
+    URI url = URI.create(endpoint.getBaseUrl().toString().replaceFirst("/+$", "") + path);
+    for (int redirectCount = 0; ; redirectCount++) {
+      RequestOptions options = new RequestOptions();
+      if (isMutable) {
+        options.putHeader("cache-control", "no-cache");
+      }
+      try {
+        return redirectCount == 0
+            ? awaitBody(endpoint.sendGet(options, path, maximumByteCount, timeout, !isMutable))
+            : readRedirectTarget(url, options, maximumByteCount, timeout, !isMutable);
+      } catch (HttpStatusException status) {
+        recordPause(status);
+        Optional<URI> target = resolveRedirect(url, status);
+        if (target.isEmpty() || redirectCount == MAXIMUM_REDIRECT_COUNT) {
+          throw status;
+        }
+        url = target.get();
+      }
+    }
+  }
+
+  private byte[] readRedirectTarget(
+      URI url,
+      RequestOptions options,
+      int maximumByteCount,
+      Duration timeout,
+      boolean extendsTimeout)
+      throws IOException {
+    URI origin = URI.create(url.getScheme() + "://" + url.getRawAuthority());
+    String target =
+        (url.getRawPath().isEmpty() ? "/" : url.getRawPath())
+            + (url.getRawQuery() == null ? "" : "?" + url.getRawQuery());
+    try {
+      Optional<HttpEndpoint> retained = findRetainedEndpoint(origin);
+      HttpEndpoint server = retained.orElseGet(() -> HttpEndpoint.open(vertx, origin));
+      try {
+        return awaitBody(
+            server.sendGet(options, target, maximumByteCount, timeout, extendsTimeout));
+      } finally {
+        if (retained.isEmpty()) {
+          server.close();
+        }
+      }
+    } catch (MalformedDataException misconfiguration) {
+      throw new IOException(origin + ": " + misconfiguration.getMessage(), misconfiguration);
+    }
+  }
+
+  private synchronized Optional<HttpEndpoint> findRetainedEndpoint(URI origin) {
+    return endpointsByOrigin.size() < MAXIMUM_RETAINED_ORIGIN_COUNT
+        ? Optional.of(
+            endpointsByOrigin.computeIfAbsent(origin, _ -> HttpEndpoint.open(vertx, origin)))
+        : Optional.ofNullable(endpointsByOrigin.get(origin));
+  }
+
+  private Optional<URI> resolveRedirect(URI url, HttpStatusException status) {
+    try {
+      return status.getLocation().isEmpty()
+          ? Optional.empty()
+          : Optional.of(url.resolve(new URI(status.getLocation().get())))
+              .filter(UrlAuthority::isHttpUrl)
+              .filter(redirectFilter);
+    } catch (URISyntaxException _) {
+      return Optional.empty();
+    }
+  }
+
+  /** A replica's usual delay concerns only the refused request. */
+  private void recordPause(HttpStatusException status) {
+    status
+        .getRetryAfter()
+        .filter(delay -> delay.compareTo(HttpStatusException.RETRY_AFTER) > 0)
+        .map(DownloadRetrier::limitDelay)
+        .ifPresent(delay -> pause = new Pause(status, System.nanoTime() + delay.toNanos()));
+  }
+
+  /** Repeats the server's refusal, so that the caller can turn to another server meanwhile. */
+  private void requireNoPause() {
+    Pause current = pause;
+    long remainingNanos = current == null ? 0 : current.endNanos() - System.nanoTime();
+    if (current != null && remainingNanos > 0) {
+      throw current.refusal().withRequestedDelay(Duration.ofNanos(remainingNanos));
+    }
+  }
+
+  private static byte[] awaitBody(CompletableFuture<Response> future) throws IOException {
+    try {
+      Response response = Futures.await(future);
+      // Status 203 comes from a proxy. The others, such as 202, 204 and 206, carry no whole file.
+      if (response.getStatusCode() != 200 && response.getStatusCode() != 203) {
+        throw new HttpStatusException(
+            response.getStatusCode(), "http_error", "expected status 200");
+      }
+      return response.getBody();
+    } finally {
+      // Aborts the request if this thread was interrupted.
+      future.cancel(false);
+    }
+  }
+}
