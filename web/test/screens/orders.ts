@@ -62,6 +62,18 @@ export function registerOrderTests(testSite: SiteTest): void {
     },
   );
 
+  testSite("both pages state a postponement, and only that", async (page, { board }) => {
+    await page.goto(PAGE_URL);
+    await waitForText(page, "Polls close on");
+    assert.doesNotMatch(await readScreen(page), /postponed/);
+    board.alterStatus = (status) => ({ ...status, close_time_ms: status.close_time_ms + 60_000 });
+    await page.reload();
+    await inspectScreen(page, "sign-in-postponed", "The polling times were postponed");
+    await page.goto(WATCH_URL);
+    await waitForText(page, "What happens next");
+    await waitForText(page, "The polling times were postponed");
+  });
+
   testSite(
     "the public page shows the end of an embargo, and the roll's changes",
     async (page, { board }) => {

@@ -47,6 +47,8 @@ export const ENGLISH = {
     "They are on your voting letters. Capital letters, spaces and dashes do not matter.",
   "signIn.nextLetter":
     "You also need code {number}. Scan the QR code of letter {number} with the camera app now, or type its code below. If you have scanned it already, this browser cannot combine letters: type the code.",
+  "signIn.postponed":
+    "The polling times were postponed. Your letter may state the original closing time, {closing}.",
   "signIn.closing": "Polls close on {closing}.",
   "signIn.times": "Polls open on {opening} and close on {closing}.",
   voterNumber: "Voter number",

@@ -49,6 +49,8 @@ export const FRENCH: typeof ENGLISH = {
     "Ils figurent sur vos lettres de vote. Les majuscules, espaces et tirets sont sans importance.",
   "signIn.nextLetter":
     "Il vous faut aussi le code {number}. Scannez maintenant le code QR de la lettre {number} avec l’appareil photo, ou saisissez son code ci-dessous. Si vous l’avez déjà scanné, ce navigateur ne peut pas réunir les lettres : saisissez le code.",
+  "signIn.postponed":
+    "Les horaires du vote ont été reportés. Votre lettre indique peut-être encore la clôture initiale, le {closing}.",
   "signIn.closing": "Le vote ferme le {closing}.",
   "signIn.times": "Le vote ouvre le {opening} et ferme le {closing}.",
   voterNumber: "Numéro d’électeur",

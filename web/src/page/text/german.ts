@@ -50,6 +50,8 @@ export const GERMAN: typeof ENGLISH = {
     "Sie stehen in Ihren Abstimmungsbriefen. Großschreibung, Leerzeichen und Bindestriche spielen keine Rolle.",
   "signIn.nextLetter":
     "Sie brauchen auch Code {number}. Scannen Sie jetzt den QR-Code von Brief {number} mit der Kamera-App, oder geben Sie den Code unten ein. Falls Sie ihn schon gescannt haben, kann dieser Browser die Briefe nicht zusammenführen: Geben Sie den Code ein.",
+  "signIn.postponed":
+    "Die Abstimmungszeiten wurden verschoben. Ihr Brief nennt vielleicht noch das ursprüngliche Ende, {closing}.",
   "signIn.closing": "Die Abstimmung endet am {closing}.",
   "signIn.times": "Die Abstimmung beginnt am {opening} und endet am {closing}.",
   voterNumber: "Stimmrechtsnummer",

@@ -1,13 +1,16 @@
 import { hasClosed } from "../../client/status";
 import type { StatusView } from "../../client/status-watcher";
+import type { Election } from "../../protocol/manifest";
 import { CancellationNotice, Notice } from "../components/layout";
+import { PostponementNote } from "../components/postponement-note";
 import { formatDateTime, getText } from "../text";
 
 /** Tells whether polls are open. It is advice only, and never prevents a sign-in or a cast. */
-export function PollingTimes({ view }: { view?: StatusView }) {
+export function PollingTimes({ election, view }: { election: Election; view?: StatusView }) {
   return (
     <div role="status" class="polling-times">
       {view && (renderObstacle(view) ?? renderSchedule(view))}
+      {view?.status && <PostponementNote election={election} status={view.status} />}
     </div>
   );
 }

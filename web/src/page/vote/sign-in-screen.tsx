@@ -30,7 +30,7 @@ export function SignInScreen({
       {missingIndex >= 0 && (
         <Notice tone="info">{getText("signIn.nextLetter", { number: missingIndex + 1 })}</Notice>
       )}
-      <PollingTimes view={view} />
+      <PollingTimes election={board.election} view={view} />
       <Form
         submitLabel="continue"
         replicas={board.replicas}

@@ -1,6 +1,7 @@
 import { hasClosed, type Status, type TrusteeId } from "../../client/status";
 import type { Election } from "../../protocol/manifest";
 import { Card } from "../components/layout";
+import { PostponementNote } from "../components/postponement-note";
 import { formatDateTime, getText } from "../text";
 import type { Claims } from "./claims";
 import { formatTime } from "./formats";
@@ -42,6 +43,7 @@ export function NextStepCard({
           closing: formatDateTime(status.close_time_ms),
         })}
       </p>
+      <PostponementNote election={election} status={status} />
       {embargoTimeMs > Math.max(status.board_time_ms, status.close_time_ms) && (
         <p>{getText("next.embargo", { time: formatDateTime(embargoTimeMs) })}</p>
       )}

@@ -12,6 +12,7 @@ import java.util.concurrent.Callable;
 import org.mixvote.administration.draft.ElectionTimes;
 import org.mixvote.administration.proposal.ChangeState;
 import org.mixvote.administration.proposal.CurrentSchedule;
+import org.mixvote.administration.proposal.PostponementProposal;
 import org.mixvote.administration.proposal.Proposal;
 import org.mixvote.administration.proposal.ProposalClient;
 import org.mixvote.administration.proposal.ProposalFiles;
@@ -219,8 +220,14 @@ final class ProposalSteps {
           result,
           switch (state) {
             case IN_EFFECT ->
-                "The change is in effect, as log entry %s. Send %s to every %s."
-                    .formatted(logIndex, receiptFile, proposal.getSignerRole());
+                "The change is in effect, as log entry %s. Send %s to every %s%s."
+                    .formatted(
+                        logIndex,
+                        receiptFile,
+                        proposal.getSignerRole(),
+                        proposal instanceof PostponementProposal
+                            ? ", and to every registrar for its letters"
+                            : "");
             case SUPERSEDED ->
                 "The change is log entry %s, but a later one has superseded it. Use the receipt of the latest change, not %s."
                     .formatted(logIndex, receiptFile);
