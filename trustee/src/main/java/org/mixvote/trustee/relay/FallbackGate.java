@@ -5,6 +5,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Supplier;
 
 /**
  * Delays the failure of a holder's delivery while its link is busy relaying. That failure starts a
@@ -32,6 +33,35 @@ final class FallbackGate {
 
   void recordSentChunk() {
     sentChunkCount.incrementAndGet();
+  }
+
+  /**
+   * Returns the result of {@code announcement}, with a {@link #delayFailure delayed} failure. It is
+   * repeated meanwhile, because one that was sent ahead can time out before its lease.
+   */
+  <T> CompletableFuture<T> awaitDelivery(Supplier<CompletableFuture<T>> announcement) {
+    return announcement
+        .get()
+        .exceptionallyCompose(
+            failure -> {
+              CompletableFuture<T> result = delayFailure(failure);
+              repeatAnnouncement(announcement, result);
+              return result;
+            });
+  }
+
+  private <T> void repeatAnnouncement(
+      Supplier<CompletableFuture<T>> announcement, CompletableFuture<T> result) {
+    intervalTimer.execute(
+        () -> {
+          if (!result.isDone()) {
+            var _ =
+                announcement
+                    .get()
+                    .thenAccept(result::complete)
+                    .whenComplete((_, _) -> repeatAnnouncement(announcement, result));
+          }
+        });
   }
 
   /** Returns a future that fails with {@code failure} after the first interval that is not busy. */

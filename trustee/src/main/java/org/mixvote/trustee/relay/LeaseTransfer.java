@@ -140,10 +140,8 @@ final class LeaseTransfer {
                 new Recipient(peer, blob.getReference().id()),
                 (_, earlier) ->
                     earlier == null || earlier.isCompletedExceptionally()
-                        ? context
-                            .peers()
-                            .announceBlob(peer, request)
-                            .exceptionallyCompose(fallbackGate::delayFailure)
+                        ? fallbackGate.awaitDelivery(
+                            () -> context.peers().announceBlob(peer, request))
                         : earlier));
       }
     }

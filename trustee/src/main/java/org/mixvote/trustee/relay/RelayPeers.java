@@ -42,7 +42,7 @@ final class RelayPeers implements AutoCloseable {
   }
 
   /** Returns a future that succeeds when {@code peer} claims to have the whole blob. */
-  CompletableFuture<?> announceBlob(TrusteeId peer, byte[] announcement) {
+  CompletableFuture<Response> announceBlob(TrusteeId peer, byte[] announcement) {
     return getEndpoint(peer).post(BLOBS_PATH, announcement, 0, REQUEST_TIMEOUT);
   }
 
