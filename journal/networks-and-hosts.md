@@ -1,6 +1,6 @@
 # Working in operators' networks
 
-Six faults that other projects' users reported were reproduced by scripts. Each was fixed as a class.
+Scripts show six faults that other projects' users reported. Each was fixed as a class. The former behaviour below is from reading the code.
 
 ## Names
 
