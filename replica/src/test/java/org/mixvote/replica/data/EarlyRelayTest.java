@@ -18,6 +18,7 @@ import org.junit.jupiter.api.Test;
 import org.mixvote.board.blob.BlobStore;
 import org.mixvote.common.Hash;
 import org.mixvote.election.participant.TrusteeId;
+import org.mixvote.election.state.BlobShape;
 import org.mixvote.election.testing.TestElection;
 import org.mixvote.tlog.blob.Blob;
 import org.mixvote.tlog.blob.MemoryBlob;
@@ -171,18 +172,29 @@ class EarlyRelayTest extends RelayFixture {
   }
 
   @Test
-  void successorGetsItsInputFromTheHolderWhileEveryRelayStalls() throws IOException {
+  void successorGetsItsInputButNotTheWholeProofFromTheHolderAlone() throws Exception {
     Map<TrusteeId, UnaryOperator<RouteHandler>> faults = new HashMap<>();
-    for (TrusteeId trustee : election.getManifest().getTrustees()) {
-      faults.put(
-          trustee, honest -> trustee.equals(HOLDER) ? honest : _ -> new CompletableFuture<>());
-    }
+    election
+        .getManifest()
+        .getTrustees()
+        .forEach(trustee -> faults.put(trustee, _ -> _ -> new CompletableFuture<>()));
+    faults.remove(HOLDER);
     startRelays(faults);
+    BlobShape shape = BlobShape.ofShuffle(election.getManifest(), BALLOT_COUNT).getLast();
+    MemoryBlob reply =
+        MemoryBlob.of(shape.recordSize(), new byte[shape.recordSize() * shape.recordCount()]);
+    BlobRelay successor = getRelay(NEXT_HOLDER);
 
+    getRelay(HOLDER).sendAhead(driver.getLease().inputHash(), reply);
+    assertThat(successor.getAnnouncements(driver.getLease()).awaitReply()).isPresent();
     getRelay(HOLDER).sendAhead(driver.getLease().inputHash(), OUTPUT);
+    assertThat(successor.getAnnouncements(driver.getLease()).awaitOutput()).isPresent();
+    assertReceived(successor);
+    Blob receivedReply = successor.openBlob(reply.getReference(), NO_BOARD);
+    driver.expireLease();
+    publishState();
 
-    assertThat(getRelay(NEXT_HOLDER).getAnnouncements(driver.getLease()).awaitOutput()).isPresent();
-    assertReceived(getRelay(NEXT_HOLDER));
+    assertThatThrownBy(() -> receivedReply.readChunk(0)).hasMessageContaining("without logging it");
   }
 
   @Test

@@ -4,6 +4,7 @@ import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import org.mixvote.crypto.records.RecordLayout;
 import org.mixvote.tlog.blob.BlobDescriptor;
 
 /**
@@ -18,10 +19,13 @@ final class ChunkRace {
   private static final class RacedBlob {
     final BlobDescriptor descriptor;
     final List<CompletableFuture<byte[]>> chunks;
+    final int firstChunkIndex;
     int chunkIndex;
     int requestCount;
 
-    RacedBlob(BlobDescriptor descriptor, List<CompletableFuture<byte[]>> chunks) {
+    RacedBlob(
+        BlobDescriptor descriptor, List<CompletableFuture<byte[]>> chunks, int firstChunkIndex) {
+      this.firstChunkIndex = firstChunkIndex;
       this.descriptor = descriptor;
       this.chunks = chunks;
       this.chunkIndex = chunks.size();
@@ -40,7 +44,9 @@ final class ChunkRace {
 
   /** Completes those of {@code chunks} that the holder delivers first, and never fails one. */
   synchronized void addBlob(BlobDescriptor descriptor, List<CompletableFuture<byte[]>> chunks) {
-    blobs.add(new RacedBlob(descriptor, chunks));
+    // The next output waits for a published proof: one that other trustees pass on, too.
+    boolean isReply = descriptor.getRecordSize() != RecordLayout.CIPHERTEXT_LIST.getRecordSize();
+    blobs.add(new RacedBlob(descriptor, chunks, isReply ? context.getFaultyTrusteeCount() + 1 : 0));
     fillWindow();
   }
 
@@ -48,7 +54,8 @@ final class ChunkRace {
     while (activeRequestCount < WINDOW_SIZE && !blobs.isEmpty()) {
       RacedBlob blob = blobs.getFirst();
       blob.chunkIndex--;
-      if (blob.chunkIndex < 0 || blob.requestCount == plan.getRacedChunkLimit()) {
+      if (blob.chunkIndex < blob.firstChunkIndex
+          || blob.requestCount == plan.getRacedChunkLimit()) {
         blobs.removeFirst();
       } else if (!blob.chunks.get(blob.chunkIndex).isDone()) {
         blob.requestCount++;

@@ -3,7 +3,9 @@ package org.mixvote.trustee.relay;
 import io.vertx.core.Vertx;
 import java.time.Duration;
 import java.util.concurrent.ExecutorService;
+import org.mixvote.election.manifest.Committee;
 import org.mixvote.election.manifest.Manifest;
+import org.mixvote.election.participant.Role;
 import org.mixvote.election.participant.TrusteeId;
 
 /**
@@ -23,6 +25,14 @@ record RelayContext(
 
   private static final int HOP_COUNT = 2;
   private static final int TRUSTEES_PER_ROUND_TIMEOUT = 15;
+
+  /** Returns how many mixers and replicas together may be faulty. */
+  int getFaultyTrusteeCount() {
+    Committee mixers = manifest.getCommittee(Role.MIXER);
+    return mixers.getMembers().size()
+        - mixers.threshold()
+        + manifest.getLogIdentity().getFaultCount();
+  }
 
   /** Returns one consensus round timeout for each of a chunk's hops. */
   Duration getTransitTime() {

@@ -10,8 +10,6 @@ import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.mixvote.common.Hash;
-import org.mixvote.election.manifest.Committee;
-import org.mixvote.election.participant.Role;
 import org.mixvote.election.participant.TrusteeId;
 import org.mixvote.election.state.BlobShape;
 import org.mixvote.election.state.ElectionSnapshot;
@@ -52,10 +50,7 @@ final class TransferRegistry implements AutoCloseable {
 
   TransferRegistry(RelayContext context) {
     this.context = context;
-    Committee mixers = context.manifest().getCommittee(Role.MIXER);
-    int faultyMixerCount = mixers.getMembers().size() - mixers.threshold();
-    this.suspensions =
-        new SuspendedRelays(faultyMixerCount + context.manifest().getLogIdentity().getFaultCount());
+    this.suspensions = new SuspendedRelays(context.getFaultyTrusteeCount());
   }
 
   void recordSnapshot(ElectionSnapshot snapshot) {
