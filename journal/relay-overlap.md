@@ -40,3 +40,22 @@ Sending the whole output directly to the successor: the holder's link would carr
 ## At full size
 
 **Question.** With these changes, what is the period, and which windows and congestion control are best? That needs the 48 machines of the target.
+
+The run used `29dd15fd` with a patch that varied the windows by holder and logged every chunk; odd machines used CUBIC. All 48 machines were of AMD's family 25 with AVX-512, and needed 1.8 times
+the CPU time of the family 26 machines of the [first run](bayer-groth-full-size.md). Four mixers and a replica lost 29 to 38% of their cores. **Close-to-tally was 340 s.** The tally and the receipts were not checked.
+
+| The holder's window; requests to each relay | Seconds until 95% of the output had left the holder, ten leases each |
+| --- | --- |
+| 28; 3 | 3.7 to 5.0 |
+| 40; 3 | 3.3 to 4.0 |
+| 40; 2 | 3.1 to 4.0 |
+| 60; 3 | 2.7 to 3.2 |
+
+1. **The window was too small.** A receipt came about 300 ms after its chunk, because it queued behind that chunk's 45 copies. It is now sent first, and the window is 72.
+2. **Starved machines ended the transfers,** up to 2.7 s after the others. Two of them were last in most leases, mostly too early to be skipped.
+3. **Wrong guess:** that taking most of the proof directly saves its second hop. It took 1.4 to 1.8 s, as for everyone, because the part that came through the relays was as late as before.
+   The successor now requests the last missing chunks of both blobs from the holder too (`ChunkRace`), which also bypasses a slow relay.
+4. Forwarding took 245 ms from machines with BBR and 290 ms with CUBIC, and the slowest 2% took 0.8 and 1.0 s.
+5. No trustee fell off the relay: each received 13.2 to 13.9 GB.
+
+**Question.** What does the committed build achieve with default settings?

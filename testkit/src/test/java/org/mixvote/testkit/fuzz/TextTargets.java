@@ -8,6 +8,7 @@ import static org.mixvote.testkit.fuzz.Samples.HASH;
 import static org.mixvote.testkit.fuzz.Samples.invokeMethod;
 import static org.mixvote.testkit.fuzz.Samples.listSamples;
 
+import io.vertx.core.MultiMap;
 import io.vertx.core.buffer.Buffer;
 import java.nio.ByteBuffer;
 import java.nio.charset.CharacterCodingException;
@@ -110,7 +111,12 @@ final class TextTargets {
             List.of(new HttpStatusException(409, "code", "text").toResponse().getBody()),
             input ->
                 invokeMethod(
-                    HttpStatusException.class, null, "fromResponse", 409, Buffer.buffer(input))));
+                    HttpStatusException.class,
+                    null,
+                    "fromResponse",
+                    409,
+                    MultiMap.caseInsensitiveMultiMap(),
+                    Buffer.buffer(input))));
   }
 
   /** Returns the targets for values that officials type. */

@@ -58,13 +58,14 @@ public final class CoalitionSearch implements Callable<Integer> {
       Strategy strategy = index < uniform.size() ? uniform.get(index) : worst.drawNeighbor(random);
       Result result = CoalitionSimulation.runCascade(conditions, strategy, seed + index);
       if (!result.omittedMixers().isEmpty()) {
-        output.printf("strategy %s omits %s: %s%n", index, result.omittedMixers(), strategy);
+        output.println(
+            "strategy %s omits %s: %s".formatted(index, result.omittedMixers(), strategy));
         return 1;
       }
       if (result.sealTimeMs() > latestSealMs) {
         worst = strategy;
         latestSealMs = result.sealTimeMs();
-        output.printf("strategy %s: the seal comes after %s ms%n", index, latestSealMs);
+        output.println("strategy %s: the seal comes after %s ms".formatted(index, latestSealMs));
       }
     }
     output.println(worst);
