@@ -104,7 +104,8 @@ public final class DressRehearsal {
                 status -> describeWait(status, PHASES_BEFORE_OPENING.contains(status.phase()))),
         plan.getWorkload());
     progress.reportStep("encrypting " + plan.streamCastRows().count() + " ballots");
-    return PrebuiltBallots.createFile(plan, credentials, clients.fetchBallotContext(), file);
+    return PrebuiltBallots.createFile(
+        plan, credentials, clients.fetchBallotContext(), file, progress);
   }
 
   private static void requireUnusedPolls(ElectionStatus status, Workload workload) {

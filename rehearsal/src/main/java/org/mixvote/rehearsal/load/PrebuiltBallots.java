@@ -23,6 +23,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.IntConsumer;
 import org.mixvote.common.ByteReader;
 import org.mixvote.common.ByteWriter;
 import org.mixvote.common.DurableFiles;
@@ -35,6 +37,7 @@ import org.mixvote.crypto.credential.CredentialKey;
 import org.mixvote.election.entry.BallotEntry;
 import org.mixvote.math.Parallelism;
 import org.mixvote.math.Point;
+import org.mixvote.rehearsal.control.Progress;
 import org.mixvote.rehearsal.setup.VoterCredentials;
 
 /**
@@ -66,19 +69,28 @@ public final class PrebuiltBallots {
     Path file = Files.createTempFile(temporaryDirectory, "ballots", ".tmp");
     PrebuiltBallots ballots =
         new PrebuiltBallots(plan, file, MapMode.READ_WRITE, READ, WRITE, DELETE_ON_CLOSE);
-    ballots.buildChains(credentials, context);
+    ballots.buildChains(credentials, context, _ -> {});
     return ballots;
   }
 
   /** Builds the ballots in {@code file}, which exists only once they are complete and durable. */
   public static PrebuiltBallots createFile(
-      RowPlan plan, VoterCredentials credentials, BallotContext context, Path file)
+      RowPlan plan,
+      VoterCredentials credentials,
+      BallotContext context,
+      Path file,
+      Progress progress)
       throws IOException {
     Path temporaryFile = file.resolveSibling("ballots" + DurableFiles.TEMPORARY_SUFFIX);
     PrebuiltBallots ballots =
         new PrebuiltBallots(
             plan, temporaryFile, MapMode.READ_WRITE, READ, WRITE, CREATE, TRUNCATE_EXISTING);
-    ballots.buildChains(credentials, context);
+    AtomicLong builtCount = new AtomicLong();
+    long totalCount = plan.streamCastRows().count();
+    ballots.buildChains(
+        credentials,
+        context,
+        count -> progress.reportCount("ballots", builtCount.addAndGet(count), totalCount));
     ballots.storage.force();
     DurableFiles.syncPath(temporaryFile);
     Files.move(temporaryFile, file, StandardCopyOption.ATOMIC_MOVE);
@@ -91,14 +103,16 @@ public final class PrebuiltBallots {
     return new PrebuiltBallots(plan, file, MapMode.READ_ONLY, READ);
   }
 
-  private void buildChains(VoterCredentials credentials, BallotContext context) {
+  /** Passes the size of each finished batch to {@code batchListener}, on any thread. */
+  private void buildChains(
+      VoterCredentials credentials, BallotContext context, IntConsumer batchListener) {
     // A revote names the hash of the ballot it replaces, so chain depths are built in order.
     int[] depths = computeChainDepths(plan);
     int[] rows = RowPlan.sortRows(plan.streamCastRows(), row -> depths[row]);
     int start = 0;
     for (int end = 1; end <= rows.length; end++) {
       if (end == rows.length || depths[rows[end]] != depths[rows[start]]) {
-        buildBatches(Arrays.copyOfRange(rows, start, end), credentials, context);
+        buildBatches(Arrays.copyOfRange(rows, start, end), credentials, context, batchListener);
         start = end;
       }
     }
@@ -117,13 +131,15 @@ public final class PrebuiltBallots {
   }
 
   /** Runs the batches in parallel, because the encoding and hashing within one are serial. */
-  private void buildBatches(int[] rows, VoterCredentials credentials, BallotContext context) {
+  private void buildBatches(
+      int[] rows, VoterCredentials credentials, BallotContext context, IntConsumer batchListener) {
     Parallelism.forEachIndex(
         Math.ceilDiv(rows.length, BATCH_SIZE),
         index -> {
           int start = index * BATCH_SIZE;
           int end = Math.min(rows.length, start + BATCH_SIZE);
           buildBatch(Arrays.copyOfRange(rows, start, end), credentials, context);
+          batchListener.accept(end - start);
         });
   }
 
