@@ -4,10 +4,7 @@
 
 **Method.** `benchmarks/browser-load` on loopback, with one replica on 2 cores that stood for all seven (`--target-replica`), 20,000 descriptors and think times of 13 s.
 Its election had one replica, so the peers' work and the collected statements are missing. Each figure is one run on a shared machine whose speed varied by up to a half.
-All acknowledged ballots were at their receipts' indexes. No goal has been measured on separate machines.
-
-**The question for separate machines.** Do seven replicas of 8 cores carry 10,000 voters a second across real links, and do 2-core replicas keep their throughput at twice their capacity?
-One machine cannot say: the replicas alone have 56 cores, the generators and page hosts need 50 more, and 100,000 open connections need several hosts' descriptors.
+All acknowledged ballots were at their receipts' indexes. The [last part](#on-separate-machines) has the goals on separate machines.
 
 ## Where a voter's CPU goes
 
@@ -45,7 +42,7 @@ The third row and the last column above predate the three repairs below. In thes
 
 **Missed.** The mean stays near the capacity, but not every interval, and latency was not normal 10 s after the excess, but after 35 s or more. A new voter costs a third now and two thirds later.
 So a replica admits twice its capacity until the first of them return, and then admits almost nobody; sign-ins waited 28 s at p99. Varying think times did not damp this, against my guess.
-The remedy is to pace newcomers at the saturated handshake rate times their recent share. It is not built: both estimates are wrong just after a step or a pause, when it would refuse voters with idle cores.
+The remedy is to pace newcomers at the saturated handshake rate times their recent share. Both estimates are wrong just after a step or a pause, so [another rule](#pacing-newcomers) was built.
 
 ## Decisions
 
@@ -71,7 +68,7 @@ Beside 150 voters a second, whose cast p99 was 58 ms alone:
 | 30,000 | 840,000 | 409 ms | 8%, at the page |
 
 **Missed.** Before its handshake, a watcher looks like a voter until it has polled that replica three times. One that waits moves to the next replica, so it gets 21 such connections.
-A separate host name for the status would show in the ClientHello. Watchers during a count, the mirrors' throughput and receipt checks were not measured.
+A separate host name for the status would show in the ClientHello.
 
 ## Faults
 
@@ -96,3 +93,74 @@ Two replicas that fall *silent* after the sign-in still cost 1 in 21 of the vote
 
 Its TLS client uses trivial private keys, so it does no public-key operation. At 1,100 voters a second, before the replica refused any, it used 1.0 to 1.2 cores; the earlier one needed 13 ms for a voter of the old page.
 Binding one source address made `bind` the bottleneck, so on loopback each browser has its own.
+
+## On separate machines
+
+**Question.** Do seven replicas of 8 cores carry 10,000 voters a second across real links, and do 2-core replicas keep their throughput at twice their capacity?
+One machine cannot say: the replicas alone have 56 cores, the generators and page hosts need 50 more, and 100,000 open connections need several hosts' descriptors.
+
+**Method.** Two clusters of 41 and 52 VMs; [the manual](../docs/performance.md#browsers) has the figures. Each held one election on 8-core replicas and one on 2-core ones.
+All had AVX-512; some of cluster 2 lacked `avx_vnni` and `avx512_vp2intersect`, and lost up to 260 s to other guests in their first 5 minutes. The same 2,500 voters had a cast p99 of 372 ms on one and 634 on the other.
+
+**The office hosts the page,** on nginx with the supplied configuration: 45 KB for 10,000 voters a second is 3.6 Gbit/s, half of all the replicas' links. The hosts share one name, and a refused connection leads to the next.
+They were not capped, and a host that dies silently was not tried. Only the 10,000 took their status from mirrors. Cluster 1's first runs had the earlier page of 71 KB, and all its runs had earlier forms of the pacer and of the rule for slow replicas.
+
+| Goal | Verdict |
+| --- | --- |
+| 10,000 voters a second, cast p99 under 1 s | **Missed:** 2.7 s. The rate held. Seven of 16 generators saw 962 to 1,007 ms, and one that ran out of descriptors 12.6 s. Sign-ins had 1.9 s or more everywhere |
+| Failover at 5,000 | Met. The worst 5 s had a cast p99 of 942 ms |
+| Slow disks, slow links, no link to the leader | Met for casts. **Missed for sign-ins** with slow links (4.5 s) and, just, slow disks. A page that has had a slow answer waits 4 s before it hedges, and 1 in 6 move to the other slow replica |
+| Twice the capacity: 80% of the casts | The mean is 94%. The worst 5 s had 80% on cluster 1, and **77%** on cluster 2, where 1,100 was a little above the capacity. **Missed** for 25 s after an outage |
+| Normal latency 10 s later | **Missed:** casts after 15 and 30 s, sign-ins after 85 s. The page keeps a refused voter trying for that long, so the excess outlasts its arrivals. Only turning those voters away would meet the goal |
+| 200,000 direct watchers cost under 20% | **Missed:** the cast p99 grew by 55 and 68%, and close-to-tally by 79%. Their 18,000 handshakes a second take 2 cores of each replica |
+| 1,000,000 watchers on mirrors | Met at 95% of that rate, on 100,000 connections. The mirrors' load equals 27 direct watchers. A mirror that was idle sends its old file until its first refresh ends |
+| 10,000 receipt checks, p99 under 1 s | **Missed:** 1.6 s, with 4.3 of 8 cores busy. The page from nginx had 1.4 s in the same run, so the cause is probably outside the replicas |
+| The old page collapses nothing | **Missed:** 83 to 200 casts a second, against 300 before the step. Replicas reset over 20,000 connections a second, and the generators ran out of descriptors. Its capacity was not measured |
+
+On cluster 1, the check of the 8-core election's log had not ended when the machines were shut down: downloads are throttled until the result. So the failover and the three faults lack it.
+Two runs at 10,000 on that cluster, without mirrors, made 7,000 to 8,000 casts a second; its 10 generators lagged by 600 ms and ran out of descriptors.
+
+### Where a voter's time and CPU go
+
+Before is release 0.2.0, whose replicas served the page. Times are at 2,500 voters a second on seven machines, after on cluster 1. The limit counts round trips of 40 ms: two for a connection, one for each request,
+one to the peers, and four for consensus. CPU is from the first table, and after from 20 s of one replica at 10,000.
+
+| Median; p99, in ms | Before | After | Limit |
+| --- | --- | --- | --- |
+| Page | 380; 1,000 | 212; 303 | 160 |
+| Sign-in | not recorded | 180; 260 | 160 |
+| Cast | 340; 750 | 286; 372 | 280 |
+
+| CPU of all replicas, in ms | Before | After |
+| --- | --- | --- |
+| TLS | 4.66 | 0.84 |
+| Socket calls | 2.29 | 0.33 |
+| HTTP/2, Netty, Vert.x and admission | 2.74 | 0.65 |
+| Ballot proofs, consensus and storage | 1.22, on one replica | 0.75 |
+| Statements, receipts and status | 0.53 | 0.57 |
+| GC, JIT and the rest | 0.95 | 0.13 |
+| **Total** | **12.4** | **3.3** |
+
+At 10,000 the replica's process used 4.7 cores, and the VM's own services, mostly its network tunnel, 1.2. The slowest voters were those of VMs that lost time to other guests.
+
+### Pacing newcomers
+
+`NewcomerPacer` gives each loop one newcomer in 12 n / (n - 1) times a resumed handshake's first flight, for n processors, and corrects that slowly. Casts a second at a step from 550 to 2,200 on 2 cores, one run each:
+
+| Factor at the step | Worst 5 s | Cast p99 | Remark |
+| --- | --- | --- | --- |
+| About 27, learned from 20 in an earlier overload | 882 | 1.5 s | The page never left a slow replica |
+| 12, new JVMs, no resumed handshake yet | 609 | 72 s | The page left a replica that took 500 ms, and was a newcomer at the six others |
+| 24, new JVMs, no resumed handshake yet | 451 | 6.8 s | It returned to that replica after one failure. The first 13 s were not paced, and made one wave |
+| 24, after 120 s at the capacity | 843 | 2.4 s | A page that was ever refused does not leave. This is shipped |
+
+- One factor for all sizes failed: 20 held 8 cores at 1,360 newcomers a second, below the peak's 1,430, and 2 cores needed 27.
+- There is no run without the pacer on seven machines. The third row's wave is the nearest to it.
+- **Open:** the pacer may have delayed sign-ins at 10,000. Three replicas with little stolen time had 2 idle cores while connections expired in their queues, and no counter shows the rate.
+- It cannot tell a voter from a watcher or a visitor who leaves, so a crowd of those is admitted at the voters' rate, which then rises by 20% a minute.
+
+### Refusals are not free
+
+With the page on another host, a refused voter keeps retrying. On one core at twice its capacity, accepting and resetting those connections took about two thirds of the CPU, and the pacer's rate fell to 100 to 150 of about 250 a second.
+So a page that has had no response counts failures across its queries, and backs off to 16 s. It was not timed alone. A refusal in `accept`, before Netty has a channel, should cost 40% of today's by that profile;
+it needs a second parser of the PROXY header, and is not built. It is what the old page and the burst after an outage need next.
