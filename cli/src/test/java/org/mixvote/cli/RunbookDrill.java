@@ -6,6 +6,7 @@ import static org.mixvote.cli.CommandResult.runCommand;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Clock;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -96,7 +97,10 @@ final class RunbookDrill {
     while (true) {
       guide.assertServersAlive();
       CommandResult result =
-          runCommand("status --require-ready --data-directory ?", root.resolve("replica-1/data"));
+          runCommand(
+              Clock.systemUTC(),
+              "status --require-ready --data-directory ?",
+              root.resolve("replica-1/data"));
       if (Pattern.compile(pattern).matcher(result.output()).find()) {
         return result;
       }
