@@ -41,8 +41,8 @@ Sending the whole output directly to the successor: the holder's link would carr
 
 **Question.** With these changes, what is the period, and which windows and congestion control are best? That needs the 48 machines of the target.
 
-The run used `29dd15fd` with a patch that varied the windows by holder and logged every chunk; odd machines used CUBIC. All 48 machines were of AMD's family 25 with AVX-512, and needed 1.8 times
-the CPU time of the family 26 machines of the [first run](bayer-groth-full-size.md). Four mixers and a replica lost 29 to 38% of their cores. **Close-to-tally was 340 s.** The tally and the receipts were not checked.
+The run used `29dd15fd` with a patch that varied the windows by holder and logged every chunk; odd machines used CUBIC. All 48 machines were of AMD's family 25 with AVX-512, and need 1.3 (an audit)
+to 1.5 times (a trustee) the CPU time of the family 26 machines of the [first run](bayer-groth-full-size.md). Four mixers and a replica lost 29 to 38% of their cores. **Close-to-tally was 340 s.** The tally and the receipts were not checked.
 
 | The holder's window; requests to each relay | Seconds until 95% of the output had left the holder, ten leases each |
 | --- | --- |

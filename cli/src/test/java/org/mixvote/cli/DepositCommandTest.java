@@ -81,6 +81,17 @@ class DepositCommandTest {
   }
 
   @Test
+  void keepsAnotherDirectoryThatHasAFileOfTheMarkersName() throws IOException {
+    Path notes = Files.createDirectories(deposit.resolve("docs")).resolve("notes.txt");
+    Files.writeString(notes, "notes");
+    Files.writeString(deposit.resolve("INCOMPLETE"), "");
+
+    exportDeposit("./auditor/archive").assertFailure(1, "neither empty nor an incomplete deposit");
+
+    assertThat(notes).hasContent("notes");
+  }
+
+  @Test
   void refusesMissingAndConflictingSourcesBeforeWriting() throws IOException {
     exportDeposit("./auditor/archive --attach ./absent").assertFailure(1, "absent: no such file");
     exportDeposit("./auditor/archive --attach ./release").assertFailure(1, "is a directory");

@@ -50,7 +50,7 @@ public record DepositWriter(
     Manifest manifest = source.readManifest(electionId);
     Path marker = directory.resolve(MARKER_FILE_NAME);
     DurableFiles.createDirectories(directory);
-    if (Files.notExists(marker) && !Directories.isEmptyDirectory(directory)) {
+    if (!isEmptyOrIncomplete(marker)) {
       throw new IOException(
           "the output directory %s is neither empty nor an incomplete deposit; name a new one"
               .formatted(directory));
@@ -71,6 +71,14 @@ public record DepositWriter(
       Files.delete(marker);
       DurableFiles.syncDirectory(directory);
       return new Deposit(Hash.compute(checksums), files.size() + 1, byteCount, result);
+    }
+  }
+
+  /** Other software may use the marker's name too, and an export deletes directories. */
+  private boolean isEmptyOrIncomplete(Path marker) throws IOException {
+    try (Stream<Path> entries = Files.list(directory)) {
+      return entries.allMatch(marker::equals)
+          || (Files.exists(marker) && Files.isDirectory(directory.resolve(ARCHIVE_DIRECTORY_NAME)));
     }
   }
 
