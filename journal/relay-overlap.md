@@ -59,3 +59,59 @@ to 1.5 times (a trustee) the CPU time of the family 26 machines of the [first ru
 5. No trustee fell off the relay: each received 13.2 to 13.9 GB.
 
 **Question.** What does the committed build achieve with default settings?
+
+## The committed build: `746ec2be`
+
+Two runs with default options, BBR, 10% revotes and no faults. **Close-to-tally was 249 s on family 26, where `bd707deb` took 296 s, and 343 s on family 25.** The goal of 180 s is missed.
+Both tallies equalled the workload's, and all 40 shuffles were accepted. A cold audit of a running replica's 15.1 GB verified the second in 165 s, with 1,093 CPU seconds and 4.4 GiB. The
+machines were given back before the receipts were all checked; on family 25 that ran at only 4,300 a second, with idle machines, for an unknown reason.
+
+| | Family 26 | Family 25 |
+| --- | --- | --- |
+| Limits: the wire; the CPU | 107 s; 129 s | 108 s; 168 s |
+| First output; seal; result, from the close | 5.0; 238.4; 248.8 s | 6.0; 326.7; 343.2 s |
+| Resident: mixers; replicas | 5.5 to 5.7; 7.3 to 7.4 GiB | 5.5 to 5.8; 7.3 to 7.5 GiB |
+| Received in the count, of 13.4 GB of shuffles | 13.3 to 13.8 GB | 13.3 to 13.8 GB |
+| Trustees with over two shuffles unverified at the seal | 0 | 4, with 21 to 43% of their cores stolen |
+| Error of the forecast after the fifth step | 9.5% | 1.0% |
+
+The rest is about family 26.
+
+| Phase, in seconds from the close | Half | 90% | Last |
+| --- | --- | --- | --- |
+| Input decoded | 3.4 | 4.1 | 7.4 |
+| All 40 shuffles verified | 238.9 | 239.5 | 244.0 |
+| Slices combined | 244.9 | 245.3 | 246.0 |
+| Shard logged, 7 replicas | 246.8 | 247.2 | 247.2 |
+
+| Duration in seconds | Half | 90% | Last |
+| --- | --- | --- | --- |
+| From one lease to the next | 5.8 | 7.7 | 9.5 |
+| Computing an output: factors 1.6, decoding and re-encryption 3.4, encoding 0.3 | 5.5 | 6.9 | 8.1 |
+| Proving | 4.1 | 4.9 | 5.5 |
+| From the proof to the acknowledgements | 1.9 | | |
+| Verifying | 1.8 | 3.8 | 14.1 |
+
+| Median share of the cores | Computing | Kernel and tunnel | Disk wait | Stolen | Idle | Mbit/s in; out |
+| --- | --- | --- | --- | --- | --- | --- |
+| Cascade, 238 s: mixers | 45% | 10% | 0.1% | 2% | 41% | 447; 527 |
+| Replicas | 48% | 13% | 0.4% | 2% | 37% | 457; 587 |
+| Decryption, 10 s: mixers | 80% | 4% | 0.1% | 1% | 14% | 68; 81 |
+
+The last trustees were last because of stolen cores (mixer 32: 27%), or because they had just proved.
+
+**What each change gained.** Only decryption can be separated: 20 s became 10.4 s. The cascade went from 276 to 238 s through the relay's changes, the faster prover and the earlier
+pausing of verification together. The race and the window of 72 gained nothing that could be seen on family 25, with 340 s before and 343 s after, on different machines.
+
+**What stands between 249 s and 108 s.** Two chains of computation, each near 5.5 s a step, while 41% of the cores idle.
+
+1. **From one output's hash to the next.** The factors derive from the input's hash, so one machine must compute factors, decode, re-encrypt and encode in series. The first mixer, whose link was idle, needed
+   1.3 + 1.4 + 1.35 + 0.2 = 4.3 s. That alone gives 187 s with a perfect network.
+2. **A proof, then the next output.** Proving (4.1 s), the proof's transfer (1.9 s), the next output's transfer (about 4 s) and its last re-encryptions take two steps.
+3. Re-encryption reads its chunks in order, so one late chunk holds up all later ones. Replaying the traced run's arrival times, that cost 0.5 to 1.4 s in over a third of the steps.
+
+**Wrong guess.** That a step takes on 8 vCPUs of these machines what it takes on 8 pinned cores of a large one (2.5 s for the proof). It takes 1.6 times as long, beside the relay and its tunnel.
+The relay's changes were chosen for a period that the wire would bound.
+
+**Not tried.** Decompression hints for the successor alone, which would take about 1.2 s from the first chain for 0.5 s of one link. Re-encrypting chunks in their order of arrival.
+[Shorter exponents](prover-critical-path.md), which take a third from the proof but change the protocol. Suspending a relay that is always last but never late enough to be skipped.

@@ -37,3 +37,14 @@ On 4 cores, the default demo's 17 s were 10.7 s from the first decoded input to 
 
 **Wrong guesses.** That the proof's fixed costs matter: after the warm-up, a first step of 9,500 ballots takes 160 ms on 4 cores, and a warm-up twelve times as large saves 30 ms.
 That `CastingWarmUp`, which demos skip, would lower the p99: on these cores it was 3.0 s with it and 2.0 s without, in one run each. That a replica needs more CPU time to start than in the release.
+
+## Again on 32 cores
+
+`240f5e81` and `7e1cdb10` ran the default demo alternately. The host withheld 59 to 1,398 vCPU seconds a run, mostly from the newer build, so **the goal is still not shown**.
+
+| | `240f5e81` | `7e1cdb10` |
+| --- | --- | --- |
+| Close-to-tally of 10,000 ballots, s | 4.8, 11.8, 5.6 | 7.7, 7.6, 5.3 |
+| Of 100,000 | 17.7, 15.3, 14.8 | 22.9, 13.9, 19.5 |
+| Cast p99 of 100,000, ms | 470, 1,195, 250 | 3,639, 1,383, 1,658 |
+| vCPU seconds withheld | 440, 1,398, 59 | 1,291, 523, 480 |
