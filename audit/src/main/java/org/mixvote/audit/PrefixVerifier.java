@@ -58,7 +58,7 @@ final class PrefixVerifier {
       BiConsumer<Long, Long> progressListener)
       throws IOException {
     this.identity = manifest.getLogIdentity();
-    Roll roll = Roll.of(blobs.openBlob(manifest.getRollReference()).readAllBytes());
+    Roll roll = Roll.fromBlob(blobs.openBlob(manifest.getRollReference()));
     this.election = new ElectionState(manifest, roll);
     this.facts = new FactsRecorder(election.getSnapshot(), roll);
     election.setObserver(facts);

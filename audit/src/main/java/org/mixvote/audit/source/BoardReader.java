@@ -54,7 +54,7 @@ public abstract class BoardReader implements BlobReader {
   }
 
   public final Roll readRoll(Manifest manifest) throws IOException {
-    return Roll.of(openBlob(manifest.getRollReference()).readAllBytes());
+    return Roll.fromBlob(openBlob(manifest.getRollReference()));
   }
 
   /** Returns the log of {@link #selectLog}. */

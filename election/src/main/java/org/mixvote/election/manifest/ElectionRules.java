@@ -40,6 +40,7 @@ public record ElectionRules(
   private static final int SECOND_VERSION = 2;
   private static final int THIRD_VERSION = 3;
   private static final int CURRENT_VERSION = 4;
+  private static final int THIRD_VERSION_MAXIMUM_ROLL_SIZE = 20_000_000;
 
   /** Returns the {@code format_version} of a manifest or draft that has {@code settings}. */
   public static int getFormatVersion(@Nullable RuleSettings settings) {
@@ -62,6 +63,10 @@ public record ElectionRules(
           "format_version is %s, but the keys are those of version %s"
               .formatted(formatVersion, getFormatVersion(settings)));
     }
+  }
+
+  static int getMaximumRollSize(int formatVersion) {
+    return formatVersion < CURRENT_VERSION ? THIRD_VERSION_MAXIMUM_ROLL_SIZE : Roll.MAXIMUM_SIZE;
   }
 
   static void requirePresentationSupport(ManifestDocument document) {

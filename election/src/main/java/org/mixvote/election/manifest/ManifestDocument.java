@@ -60,7 +60,8 @@ record ManifestDocument(
     requireRange("question count", questions.size(), 1, AnswerCodec.MAXIMUM_QUESTION_COUNT);
     requireDistinct("question id", questions.stream().map(Question::id));
     requireRange("revote_interval_ms", revoteIntervalMs, 0, MAXIMUM_REVOTE_INTERVAL_MS);
-    requireRange("minimum_ballot_count", minimumBallotCount, 1, Roll.MAXIMUM_SIZE);
+    int maximumRollSize = ElectionRules.getMaximumRollSize(formatVersion);
+    requireRange("minimum_ballot_count", minimumBallotCount, 1, maximumRollSize);
     ElectionRules.requirePresentationSupport(this);
     if (Presentation.EMPTY.equals(presentation)) {
       throw new MalformedDataException("presentation is empty, expected no such key");
@@ -72,7 +73,7 @@ record ManifestDocument(
     validateParticipants();
     requireCommittee(replicaCommittee, Committee.ofReplicas(replicas.size()));
     requireCommittee(mixerCommittee, Committee.ofMixers(mixers.size()));
-    requireRange("roll size", roll.size(), 1, Roll.MAXIMUM_SIZE);
+    requireRange("roll size", roll.size(), 1, maximumRollSize);
   }
 
   private void validateTimes() {

@@ -358,6 +358,41 @@ class ManifestTest {
     assertThatThrownBy(() -> Roll.read(file)).hasMessageContaining("not a roll file");
   }
 
+  @Test
+  void rollSizeLimitDependsOnTheVersion() {
+    Map.of(
+            TestElection.VERSION_3_RULE_SETTINGS,
+            20_000_000,
+            TestElection.VERSION_4_RULE_SETTINGS,
+            1 << 26)
+        .forEach(
+            (settings, limit) -> {
+              ManifestBuilder builder = election.createBuilder().setRuleSettings(settings);
+              builder.setMinimumBallotCount(limit).validateDraft(limit);
+              assertThatThrownBy(() -> builder.validateDraft(limit + 1))
+                  .hasMessageContainingAll("roll size", String.valueOf(limit));
+              assertThatThrownBy(
+                      () -> builder.setMinimumBallotCount(limit + 1).validateDraft(limit))
+                  .hasMessageContainingAll("minimum_ballot_count", String.valueOf(limit));
+            });
+  }
+
+  @Test
+  void largestRollIsAddressedByChunk() {
+    byte[] sharedChunk = new byte[16_384 * 33];
+    byte[] lastChunk = sharedChunk.clone();
+    new Random(1).nextBytes(lastChunk);
+    Roll roll =
+        Roll.generate(
+            Roll.MAXIMUM_SIZE, (_, to) -> to == Roll.MAXIMUM_SIZE ? lastChunk : sharedChunk);
+
+    assertThat(roll.getReference().getByteCount()).isEqualTo(33L << 26);
+    assertThat(roll.getKeyBytes(Roll.MAXIMUM_SIZE - 1))
+        .isEqualTo(Arrays.copyOfRange(lastChunk, lastChunk.length - 33, lastChunk.length));
+    assertThatThrownBy(() -> Roll.generate(Roll.MAXIMUM_SIZE + 1, (_, _) -> sharedChunk))
+        .hasMessageContaining("67108864");
+  }
+
   private void assertRefused(UnaryOperator<ManifestBuilder> change, String reason) {
     assertThatThrownBy(() -> change.apply(election.createBuilder()).build())
         .isInstanceOf(MalformedDataException.class)
