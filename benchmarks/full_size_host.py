@@ -80,7 +80,7 @@ def start_driver(host: Host) -> tuple[subprocess.Popen, threading.Thread]:
     schedule = write_workload(host.plan, host.directory / "workload")
     command = (
         f"rehearse --workload workload --replicas {host.plan.replica_count} --mixers {host.plan.get_mixer_count()}"
-        " --addresses addresses.json --data-directory data --no-archive --stall-timeout 3600 --json "
+        " --addresses addresses.json --data-directory data --no-archive --no-history --stall-timeout 3600 --json "
         + host.plan.rehearse_options
     )
     with (host.directory / "result.json").open("w") as result:

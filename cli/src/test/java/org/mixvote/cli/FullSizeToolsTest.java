@@ -55,6 +55,7 @@ class FullSizeToolsTest {
     }
 
     assertThat(directory.resolve("work/driver-0/data/archive")).doesNotExist();
+    assertThat(directory.resolve("work/driver-0/data/history.jsonl")).doesNotExist();
     assertThat(runTool(0, "report.py results"))
         .contains(
             "200 ballots and 1 shuffles",

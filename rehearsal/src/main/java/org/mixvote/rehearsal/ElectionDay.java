@@ -1,6 +1,7 @@
 package org.mixvote.rehearsal;
 
 import java.io.IOException;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Locale;
 import java.util.Optional;
@@ -62,6 +63,7 @@ public final class ElectionDay implements AutoCloseable {
   private final PollControl polls;
   private final AtomicInteger invalidBallotCount = new AtomicInteger();
   private boolean writesArchive = true;
+  private boolean writesHistory = true;
 
   /** Creates the clients; any step fails once nothing has changed for {@code stallTimeout}. */
   public ElectionDay(
@@ -98,9 +100,10 @@ public final class ElectionDay implements AutoCloseable {
     RowPlan plan = new RowPlan(workload);
     PrebuiltChanges changes = new PrebuiltChanges(plan, deployment.getElection().getCredentials());
     long precomputationMs = awaitPrecomputation().toMillis();
-    PrebuiltBallots ballots = openPolls(plan);
-    listener.accept(Milestone.POLLS_OPENED);
-    try (History history = new History(directory.getHistoryFile(), manifest, workload)) {
+    Optional<Path> historyFile = Optional.of(directory.getHistoryFile()).filter(_ -> writesHistory);
+    try (PrebuiltBallots ballots = openPolls(plan);
+        History history = new History(historyFile, manifest, workload)) {
+      listener.accept(Milestone.POLLS_OPENED);
       LoadGenerator load = clients.createLoad(plan, ballots, changes, history, ballotListener);
       WorkloadElection election = workload.getElection();
       if (election.scheduledClose()) {
@@ -114,7 +117,13 @@ public final class ElectionDay implements AutoCloseable {
         polls.closePolls();
         announceMilestone(Milestone.POLLS_CLOSED, history, listener);
       }
-      FutureTask<LoadResults> lateRows = new FutureTask<>(load::sendRemainingRows);
+      FutureTask<LoadResults> lateRows =
+          new FutureTask<>(
+              () -> {
+                try (ballots) {
+                  return load.sendRemainingRows();
+                }
+              });
       Thread.ofPlatform().name("late-rows").daemon().start(lateRows);
       try {
         long closeTimeMs =
@@ -125,7 +134,7 @@ public final class ElectionDay implements AutoCloseable {
         long closeToTallyMs = history.getTimeMicros() / 1000 - closeTimeMs;
         announceMilestone(Milestone.OUTCOME_REACHED, history, listener);
         LoadResults results = Futures.await(lateRows);
-        ReceiptAudit.Summary receipts = clients.checkReceipts(results, history);
+        ReceiptAudit.Summary receipts = clients.checkReceipts(results);
         return new Observations(
                 manifest,
                 results.getPlan(),
@@ -153,6 +162,11 @@ public final class ElectionDay implements AutoCloseable {
   /** Makes the audit read the replicas, so that the board need not fit this machine's disk. */
   public void disableArchive() {
     writesArchive = false;
+  }
+
+  /** Omits the history file; every check stays. */
+  public void disableHistory() {
+    writesHistory = false;
   }
 
   public VoterClient getClient() {

@@ -104,7 +104,9 @@ final class DressOptions {
       report =
           new DressRehearsal(credentials, clients, directory, progress)
               .runWorkload(
-                  workload, Optional.of(archiveDirectory).filter(_ -> !options.omitsArchive));
+                  workload,
+                  Optional.of(archiveDirectory).filter(_ -> !options.omitsArchive),
+                  !options.omitsHistory);
     }
     return options.printReport(
         report,

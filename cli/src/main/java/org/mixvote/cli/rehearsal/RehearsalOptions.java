@@ -63,6 +63,9 @@ final class RehearsalOptions {
       description = "With --addresses: audit the replicas directly, and write no archive.")
   boolean omitsArchive;
 
+  @Option(names = "--no-history", description = "Write no history.jsonl. Every check still runs.")
+  boolean omitsHistory;
+
   @Mixin OutputOptions output;
 
   void validateOptions() {
@@ -158,6 +161,9 @@ final class RehearsalOptions {
     try (ElectionDay day = new ElectionDay(deployment, directory, stallTimeout, progress)) {
       if (omitsArchive) {
         day.disableArchive();
+      }
+      if (omitsHistory) {
+        day.disableHistory();
       }
       return day.runWorkload(workload, _ -> {});
     }

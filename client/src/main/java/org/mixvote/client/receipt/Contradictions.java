@@ -5,7 +5,7 @@ import org.mixvote.client.statement.AbsenceStatement;
 import org.mixvote.client.statement.CredentialRecord;
 import org.mixvote.client.statement.CredentialStatement;
 import org.mixvote.client.statement.SignedStatement;
-import org.mixvote.client.voting.BallotReceipt;
+import org.mixvote.client.voting.SavedBallot;
 import org.mixvote.election.manifest.Manifest;
 import org.mixvote.election.state.ballots.LoggedBallot;
 
@@ -15,7 +15,7 @@ final class Contradictions {
 
   /** Returns the claim of {@code signed} that contradicts {@code receipt}, if there is one. */
   static Optional<String> findContradiction(
-      Manifest manifest, BallotReceipt receipt, SignedStatement signed) {
+      Manifest manifest, SavedBallot receipt, SignedStatement signed) {
     boolean coversReceipt =
         signed.context().logSize() > receipt.getLogIndex() || signed.statement().isFinal();
     if (signed.statement() instanceof AbsenceStatement absence
@@ -34,7 +34,7 @@ final class Contradictions {
   }
 
   private static Optional<String> compareCurrentBallot(
-      Manifest manifest, BallotReceipt receipt, CredentialRecord credential) {
+      Manifest manifest, SavedBallot receipt, CredentialRecord credential) {
     if (credential.getCurrentBallot().isEmpty()) {
       return Optional.of("the credential has no ballot");
     }

@@ -8,7 +8,8 @@ import org.mixvote.election.state.ballots.LoggedBallot;
  *
  * @param currentBallot the credential's current ballot, which after the close is the one that
  *     counts
- * @param evidence present if the status is {@link ReceiptStatus#CONTRADICTED}
+ * @param evidence present if the status is {@link ReceiptStatus#CONTRADICTED} and the receipt was
+ *     kept
  */
 public record ReceiptCheck(
     ReceiptStatus status, Optional<LoggedBallot> currentBallot, Optional<Evidence> evidence) {}

@@ -1,13 +1,11 @@
 package org.mixvote.client.receipt;
 
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.Function;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.mixvote.client.query.Answer;
@@ -15,6 +13,7 @@ import org.mixvote.client.query.BoardQueries;
 import org.mixvote.client.statement.CredentialStatement;
 import org.mixvote.client.statement.PollState;
 import org.mixvote.client.voting.BallotReceipt;
+import org.mixvote.client.voting.SavedBallot;
 import org.mixvote.client.voting.VoterClient;
 import org.mixvote.election.manifest.Manifest;
 import org.mixvote.election.state.ballots.LoggedBallot;
@@ -23,7 +22,7 @@ import org.mixvote.tlog.checkpoint.CertifiedCheckpoint;
 /** Compares receipts with the board, on the word of f + 1 replicas. Thread-safe. */
 public final class ReceiptChecker {
   private static final int CONCURRENT_RANGE_COUNT = 4;
-  private static final int CONCURRENT_LOOKUP_COUNT_PER_RANGE = 32;
+  private static final int CONCURRENT_LOOKUP_COUNT_PER_RANGE = 256;
 
   private final Manifest manifest;
   private final BoardQueries queries;
@@ -43,7 +42,7 @@ public final class ReceiptChecker {
    * in the order of {@code receipts}.
    */
   public CompletableFuture<List<ReceiptCheck>> checkReceipts(
-      List<BallotReceipt> receipts, Duration timeoutPerRequest) {
+      List<? extends SavedBallot> receipts, Duration timeoutPerRequest) {
     List<List<Integer>> indexesByRange =
         List.copyOf(
             IntStream.range(0, receipts.size())
@@ -54,7 +53,7 @@ public final class ReceiptChecker {
                             receipts.get(index).getRollIndex()
                                 / CredentialStatement.MAXIMUM_CREDENTIAL_COUNT))
                 .values());
-    return mapConcurrently(
+    return ConcurrentMapping.mapInputs(
             indexesByRange,
             CONCURRENT_RANGE_COUNT,
             indexes -> checkRange(indexes.stream().map(receipts::get).toList(), timeoutPerRequest))
@@ -71,10 +70,11 @@ public final class ReceiptChecker {
   }
 
   private CompletableFuture<List<ReceiptCheck>> checkRange(
-      List<BallotReceipt> receipts, Duration timeout) {
-    var rollIndexes = receipts.stream().mapToInt(BallotReceipt::getRollIndex).summaryStatistics();
+      List<? extends SavedBallot> receipts, Duration timeout) {
+    var rollIndexes = receipts.stream().mapToInt(SavedBallot::getRollIndex).summaryStatistics();
     Optional<CertifiedCheckpoint> newestCheckpoint =
         receipts.stream()
+            .flatMap(ballot -> ballot.findReceipt().stream())
             .max(Comparator.comparingLong(BallotReceipt::getLogSize))
             .map(BallotReceipt::getCheckpoint);
     return queries
@@ -85,14 +85,14 @@ public final class ReceiptChecker {
             timeout)
         .thenCompose(
             agreed ->
-                mapConcurrently(
+                ConcurrentMapping.mapInputs(
                     receipts,
                     CONCURRENT_LOOKUP_COUNT_PER_RANGE,
                     receipt -> classifyReceipt(receipt, agreed, timeout)));
   }
 
   private CompletableFuture<ReceiptCheck> classifyReceipt(
-      BallotReceipt receipt, Answer.Agreed credentials, Duration timeout) {
+      SavedBallot receipt, Answer.Agreed credentials, Duration timeout) {
     CredentialStatement statement = (CredentialStatement) credentials.getStatement();
     Optional<LoggedBallot> currentBallot =
         statement.findCredential(receipt.getRollIndex()).orElseThrow().getCurrentBallot();
@@ -121,11 +121,13 @@ public final class ReceiptChecker {
   }
 
   private ReceiptCheck reportContradiction(
-      BallotReceipt receipt, Optional<LoggedBallot> currentBallot, Answer.Agreed agreed) {
+      SavedBallot ballot, Optional<LoggedBallot> currentBallot, Answer.Agreed agreed) {
     return new ReceiptCheck(
         ReceiptStatus.CONTRADICTED,
         currentBallot,
-        Optional.of(Evidence.of(manifest.getElectionId(), receipt, agreed.statements())));
+        ballot
+            .findReceipt()
+            .map(receipt -> Evidence.of(manifest.getElectionId(), receipt, agreed.statements())));
   }
 
   public static ReceiptStatus getCurrentBallotStatus(PollState pollState) {
@@ -135,25 +137,5 @@ public final class ReceiptChecker {
       case NOT_COUNTED -> ReceiptStatus.NOT_COUNTED;
       case CANCELLED -> ReceiptStatus.CANCELLED;
     };
-  }
-
-  /**
-   * Applies {@code mapper} to successive batches of {@code batchSize} inputs, keeping the order.
-   */
-  private static <I, O> CompletableFuture<List<O>> mapConcurrently(
-      List<I> inputs, int batchSize, Function<I, CompletableFuture<O>> mapper) {
-    List<O> outputs = new ArrayList<>(inputs.size());
-    CompletableFuture<Void> progress = CompletableFuture.allOf();
-    for (int start = 0; start < inputs.size(); start += batchSize) {
-      List<I> batch = inputs.subList(start, Math.min(inputs.size(), start + batchSize));
-      progress =
-          progress.thenCompose(
-              _ -> {
-                List<CompletableFuture<O>> futures = batch.stream().map(mapper).toList();
-                return CompletableFuture.allOf(futures.toArray(CompletableFuture<?>[]::new))
-                    .thenRun(() -> futures.forEach(future -> outputs.add(future.join())));
-              });
-    }
-    return progress.thenApply(_ -> outputs);
   }
 }

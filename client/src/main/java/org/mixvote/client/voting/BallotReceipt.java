@@ -1,5 +1,6 @@
 package org.mixvote.client.voting;
 
+import java.util.Optional;
 import org.mixvote.common.Hash;
 import org.mixvote.common.VerificationException;
 import org.mixvote.crypto.ballot.BallotOpening;
@@ -11,7 +12,7 @@ import org.mixvote.tlog.checkpoint.CheckpointVerifier;
 import org.mixvote.tlog.checkpoint.Receipt;
 
 /** A verified proof that a ballot is saved. An unverified instance cannot exist. */
-public final class BallotReceipt {
+public final class BallotReceipt implements SavedBallot {
   private final Receipt receipt;
   private final LogIdentity identity;
   private final Hash ballotHash;
@@ -42,14 +43,22 @@ public final class BallotReceipt {
     return receipt.toText(identity);
   }
 
+  @Override
+  public Optional<BallotReceipt> findReceipt() {
+    return Optional.of(this);
+  }
+
+  @Override
   public Hash getBallotHash() {
     return ballotHash;
   }
 
+  @Override
   public int getRollIndex() {
     return rollIndex;
   }
 
+  @Override
   public long getLogIndex() {
     return receipt.getIndex();
   }

@@ -1,7 +1,6 @@
 package org.mixvote.rehearsal.check;
 
 import java.io.IOException;
-import java.io.UncheckedIOException;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Arrays;
@@ -13,26 +12,19 @@ import java.util.concurrent.CompletableFuture;
 import org.mixvote.client.receipt.ReceiptCheck;
 import org.mixvote.client.receipt.ReceiptChecker;
 import org.mixvote.client.receipt.ReceiptStatus;
-import org.mixvote.client.voting.BallotReceipt;
+import org.mixvote.client.voting.SavedBallot;
 import org.mixvote.client.voting.VoterClient;
-import org.mixvote.election.manifest.Manifest;
-import org.mixvote.math.Parallelism;
 import org.mixvote.rehearsal.control.Progress;
-import org.mixvote.rehearsal.load.History;
 import org.mixvote.rehearsal.load.LoadResults;
 import org.mixvote.rehearsal.load.RowPlan;
-import org.mixvote.tlog.checkpoint.CheckpointVerifier;
 import org.mixvote.transport.Futures;
 
 /** Checks the receipt of every saved cast against the finished board, as its voter would. */
 public final class ReceiptAudit {
-  private static final int BATCH_SIZE = 4096;
+  private static final int BATCH_SIZE = 65_536;
 
-  /** Batches that await the replicas' statements while the next one is parsed. */
-  private static final int PENDING_BATCH_COUNT = 3;
-
-  /** In roll order, receipts visit the checkpoints of the whole election at random. */
-  private static final int CHECKPOINT_CACHE_CAPACITY = 1 << 18;
+  /** A batch has 4 ranges in flight, and a replica admits 8 of one client. */
+  private static final int PENDING_BATCH_COUNT = 2;
 
   private record Batch(int start, CompletableFuture<List<ReceiptCheck>> checks) {}
 
@@ -44,19 +36,17 @@ public final class ReceiptAudit {
   }
 
   private final VoterClient client;
-  private final CheckpointVerifier checkpoints;
   private final Duration timeout;
   private final Progress progress;
 
-  public ReceiptAudit(VoterClient client, Manifest manifest, Duration timeout, Progress progress) {
+  public ReceiptAudit(VoterClient client, Duration timeout, Progress progress) {
     this.client = client;
     this.timeout = timeout;
     this.progress = progress;
-    checkpoints = new CheckpointVerifier(manifest.getLogIdentity(), CHECKPOINT_CACHE_CAPACITY);
   }
 
-  public Summary checkReceipts(RowPlan plan, LoadResults results, History history)
-      throws IOException {
+  public Summary checkReceipts(LoadResults results) throws IOException {
+    RowPlan plan = results.getPlan();
     Futures.await(client.waitForOutcome(timeout));
     // In roll order, one signed statement answers for many receipts.
     int[] rows =
@@ -69,8 +59,9 @@ public final class ReceiptAudit {
     while (start < rows.length || !batches.isEmpty()) {
       while (start < rows.length && batches.size() < PENDING_BATCH_COUNT) {
         int end = Math.min(rows.length, start + BATCH_SIZE);
-        batches.add(
-            new Batch(start, checkBatch(Arrays.copyOfRange(rows, start, end), plan, history)));
+        List<SavedBallot> ballots =
+            Arrays.stream(rows, start, end).mapToObj(results::getSavedBallot).toList();
+        batches.add(new Batch(start, new ReceiptChecker(client).checkReceipts(ballots, timeout)));
         start = end;
       }
       Batch batch = batches.remove();
@@ -84,28 +75,6 @@ public final class ReceiptAudit {
           () -> "checked %s of %s receipts".formatted(batch.start(), rows.length));
     }
     return new Summary(counts, wrongStatusCount);
-  }
-
-  private CompletableFuture<List<ReceiptCheck>> checkBatch(
-      int[] rows, RowPlan plan, History history) throws IOException {
-    BallotReceipt[] receipts = new BallotReceipt[rows.length];
-    try {
-      Parallelism.forEachIndex(
-          rows.length, index -> receipts[index] = parseReceipt(rows[index], plan, history));
-    } catch (UncheckedIOException exception) {
-      throw exception.getCause();
-    }
-    return new ReceiptChecker(client).checkReceipts(List.of(receipts), timeout);
-  }
-
-  private BallotReceipt parseReceipt(int row, RowPlan plan, History history) {
-    try {
-      BallotReceipt receipt = BallotReceipt.parse(history.readReceipt(row), checkpoints);
-      receipt.requireRollIndex(plan.getWorkload().getVoter(row));
-      return receipt;
-    } catch (IOException exception) {
-      throw new UncheckedIOException(exception);
-    }
   }
 
   private static boolean isExpectedStatus(ReceiptStatus status, boolean isLatestBallot) {

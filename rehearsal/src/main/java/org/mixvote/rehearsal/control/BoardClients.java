@@ -97,11 +97,9 @@ public final class BoardClients implements AutoCloseable {
         progress);
   }
 
-  public ReceiptAudit.Summary checkReceipts(LoadResults results, History history)
-      throws IOException {
+  public ReceiptAudit.Summary checkReceipts(LoadResults results) throws IOException {
     progress.reportStep("checking every receipt");
-    return new ReceiptAudit(client, manifest, stallTimeout, progress)
-        .checkReceipts(results.getPlan(), results, history);
+    return new ReceiptAudit(client, stallTimeout, progress).checkReceipts(results);
   }
 
   /** Audits a copy in {@code archiveDirectory} or, without one, the replicas directly. */

@@ -65,12 +65,17 @@ public final class DressRehearsal {
   }
 
   /** Without {@code archiveDirectory}, the audit reads the replicas. */
-  public Report runWorkload(Workload workload, Optional<Path> archiveDirectory)
+  public Report runWorkload(
+      Workload workload, Optional<Path> archiveDirectory, boolean writesHistory)
       throws IOException, InterruptedException {
     RowPlan plan = new RowPlan(workload);
     PrebuiltChanges changes = new PrebuiltChanges(plan, credentials);
-    PrebuiltBallots ballots = prepareBallots(plan);
-    try (History history = new History(directory.findNextHistoryFile(), manifest, workload)) {
+    try (PrebuiltBallots ballots = prepareBallots(plan);
+        History history =
+            new History(
+                Optional.of(directory.findNextHistoryFile()).filter(_ -> writesHistory),
+                manifest,
+                workload)) {
       history.startClock();
       progress.reportStep("workload started");
       LoadResults results =
@@ -81,7 +86,7 @@ public final class DressRehearsal {
               .getMonitor()
               .waitUntil(newest -> describeWait(newest, !newest.phase().equals("finished")));
       progress.reportStep("outcome reached");
-      ReceiptAudit.Summary receipts = clients.checkReceipts(results, history);
+      ReceiptAudit.Summary receipts = clients.checkReceipts(results);
       AuditReport audit = clients.auditBoard(archiveDirectory);
       return new Report(
           new Observations(manifest, results.getPlan(), 0, results, receipts, audit)

@@ -7,14 +7,13 @@ import com.fasterxml.jackson.databind.json.JsonMapper;
 import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.io.BufferedOutputStream;
-import java.io.EOFException;
 import java.io.IOException;
 import java.io.OutputStream;
-import java.nio.ByteBuffer;
-import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Collection;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
 import org.mixvote.client.query.Attempt;
 import org.mixvote.client.statement.SignedStatement;
 import org.mixvote.client.voting.CastOutcome;
@@ -27,7 +26,7 @@ import org.mixvote.tlog.LogIdentity;
 
 /**
  * Writes {@code history.jsonl}: what each client sent and got back. It owns the workload's clock.
- * Receipts are read back from the file, so none stays in memory. Thread-safe.
+ * Thread-safe.
  */
 public final class History implements AutoCloseable {
   private static final int FORMAT_VERSION = 1;
@@ -36,19 +35,16 @@ public final class History implements AutoCloseable {
   private final Hash electionId;
   private final LogIdentity identity;
   private final Workload workload;
-  private final OutputStream output;
-  private final FileChannel input;
-  private final long[] receiptOffsets;
-  private final int[] receiptByteCounts;
+  private final @Nullable OutputStream output;
   private volatile long startNanos;
-  private long writtenByteCount;
 
-  public History(Path file, Manifest manifest, Workload workload) throws IOException {
+  /** Without {@code file}, no event is recorded. */
+  public History(Optional<Path> file, Manifest manifest, Workload workload) throws IOException {
     this.workload = workload;
-    receiptOffsets = new long[workload.getRowCount()];
-    receiptByteCounts = new int[workload.getRowCount()];
-    output = new BufferedOutputStream(Files.newOutputStream(file, CREATE_NEW), 1 << 16);
-    input = FileChannel.open(file);
+    output =
+        file.isEmpty()
+            ? null
+            : new BufferedOutputStream(Files.newOutputStream(file.get(), CREATE_NEW), 1 << 16);
     electionId = manifest.getElectionId();
     identity = manifest.getLogIdentity();
   }
@@ -73,23 +69,17 @@ public final class History implements AutoCloseable {
     writeEvent(createEvent(name, getTimeMicros()));
   }
 
-  /** Returns the receipt file that the client got for {@code rowIndex}. */
-  public byte[] readReceipt(int rowIndex) throws IOException {
-    return mapper
-        .readTree(readReceiptLine(rowIndex))
-        .required("receipt")
-        .textValue()
-        .getBytes(UTF_8);
-  }
-
   @Override
   public synchronized void close() throws IOException {
-    try (input) {
+    if (output != null) {
       output.close();
     }
   }
 
   void recordRequest(int rowIndex, Ballot ballot) throws IOException {
+    if (output == null) {
+      return;
+    }
     ObjectNode event = createRequestEvent("send", rowIndex, new BallotEntry(ballot).toEntry());
     workload.getAnswers(rowIndex).forEach(event.putArray("answers")::add);
     writeEvent(event);
@@ -115,14 +105,16 @@ public final class History implements AutoCloseable {
     writeEvent(event.put("row", rowIndex));
   }
 
-  synchronized void recordOutcome(
+  void recordOutcome(
       int rowIndex,
       long timeMicros,
       CastOutcome outcome,
       Collection<Attempt> attempts,
       Collection<SignedStatement> statements)
       throws IOException {
-    long offset = writtenByteCount;
+    if (output == null) {
+      return;
+    }
     ObjectNode event =
         switch (outcome) {
           case CastOutcome.Saved saved ->
@@ -148,27 +140,6 @@ public final class History implements AutoCloseable {
           .put("outcome", attempt.outcome());
     }
     writeEvent(event);
-    if (outcome instanceof CastOutcome.Saved) {
-      receiptOffsets[rowIndex] = offset;
-      receiptByteCounts[rowIndex] = (int) (writtenByteCount - offset);
-    }
-  }
-
-  /** Reads outside the lock, because a history larger than the page cache needs parallel reads. */
-  private byte[] readReceiptLine(int rowIndex) throws IOException {
-    ByteBuffer line;
-    long offset;
-    synchronized (this) {
-      output.flush();
-      line = ByteBuffer.allocate(receiptByteCounts[rowIndex]);
-      offset = receiptOffsets[rowIndex];
-    }
-    while (line.hasRemaining()) {
-      if (input.read(line, offset + line.position()) < 0) {
-        throw new EOFException("the history ends within the receipt of row " + rowIndex);
-      }
-    }
-    return line.array();
   }
 
   private ObjectNode createRequestEvent(String name, int rowIndex, byte[] entry) {
@@ -185,9 +156,9 @@ public final class History implements AutoCloseable {
   }
 
   private synchronized void writeEvent(ObjectNode event) throws IOException {
-    byte[] line = mapper.writeValueAsBytes(event);
-    output.write(line);
-    output.write('\n');
-    writtenByteCount += line.length + 1L;
+    if (output != null) {
+      output.write(mapper.writeValueAsBytes(event));
+      output.write('\n');
+    }
   }
 }

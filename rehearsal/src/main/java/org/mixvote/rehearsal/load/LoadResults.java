@@ -1,9 +1,15 @@
 package org.mixvote.rehearsal.load;
 
+import java.lang.foreign.MemorySegment;
+import java.lang.foreign.ValueLayout;
 import java.util.Arrays;
 import java.util.BitSet;
+import java.util.Optional;
 import org.HdrHistogram.Histogram;
+import org.mixvote.client.voting.BallotReceipt;
 import org.mixvote.client.voting.CastOutcome;
+import org.mixvote.client.voting.SavedBallot;
+import org.mixvote.common.Hash;
 import org.mixvote.election.state.rejection.RejectionCode;
 
 /** The final outcome of each row, and the latency of the casts that were saved. */
@@ -11,8 +17,18 @@ public final class LoadResults {
   private static final long UNCONFIRMED = -1;
   private static final long REFUSED = -2;
 
+  /** A receipt has over 1 KB, so only these fields outlive its verification. */
+  private record ReceiptFields(int getRollIndex, Hash getBallotHash, long getLogIndex)
+      implements SavedBallot {
+    @Override
+    public Optional<BallotReceipt> findReceipt() {
+      return Optional.empty();
+    }
+  }
+
   private final BitSet rowsRefusedAsClosed = new BitSet();
   private final long[] logIndexes;
+  private final MemorySegment ballotHashes;
   private final Histogram latencyMicros = new Histogram(/* numberOfSignificantValueDigits= */ 3);
 
   private RowPlan plan;
@@ -20,6 +36,8 @@ public final class LoadResults {
   LoadResults(RowPlan plan) {
     this.plan = plan;
     logIndexes = new long[plan.getWorkload().getRowCount()];
+    ballotHashes =
+        MemorySegment.ofArray(new long[logIndexes.length * (Hash.BYTE_COUNT / Long.BYTES)]);
     Arrays.fill(logIndexes, UNCONFIRMED);
   }
 
@@ -30,6 +48,14 @@ public final class LoadResults {
 
   public boolean isSaved(int rowIndex) {
     return logIndexes[rowIndex] >= 0;
+  }
+
+  /** Returns what the receipt of a saved cast proved. */
+  public SavedBallot getSavedBallot(int castRow) {
+    return new ReceiptFields(
+        plan.getWorkload().getVoter(castRow),
+        Hash.fromBytes(getHashSlot(castRow).toArray(ValueLayout.JAVA_BYTE)),
+        logIndexes[castRow]);
   }
 
   public boolean isRefused(int rowIndex) {
@@ -81,8 +107,15 @@ public final class LoadResults {
         && refused.code().equals(RejectionCode.POLLS_CLOSED.getName())) {
       rowsRefusedAsClosed.set(rowIndex);
     }
-    if (plan.isCast(rowIndex) && isSaved(rowIndex)) {
+    if (plan.isCast(rowIndex) && outcome instanceof CastOutcome.Saved saved) {
+      saved.receipt().requireRollIndex(plan.getWorkload().getVoter(rowIndex));
+      getHashSlot(rowIndex)
+          .copyFrom(MemorySegment.ofArray(saved.receipt().getBallotHash().toBytes()));
       latencyMicros.recordValue(timeMicros - 1000L * plan.getWorkload().getTimeMs(rowIndex));
     }
+  }
+
+  private MemorySegment getHashSlot(int castRow) {
+    return ballotHashes.asSlice((long) castRow * Hash.BYTE_COUNT, Hash.BYTE_COUNT);
   }
 }

@@ -44,10 +44,11 @@ import org.mixvote.rehearsal.setup.VoterCredentials;
  * Every ballot of a workload, built in vectorized batches before the clock starts, because voters'
  * devices do that work in a real election. The bytes live in a mapped file.
  */
-public final class PrebuiltBallots {
+public final class PrebuiltBallots implements AutoCloseable {
   private static final int BATCH_SIZE = 32_768;
 
   private final RowPlan plan;
+  private final Arena arena = Arena.ofShared();
   private final MemorySegment storage;
 
   private PrebuiltBallots(RowPlan plan, Path file, MapMode mode, OpenOption... options)
@@ -59,7 +60,7 @@ public final class PrebuiltBallots {
         throw new MalformedDataException(
             "%s has %s bytes, expected %s".formatted(file, channel.size(), byteCount));
       }
-      storage = channel.map(mode, 0, byteCount, Arena.ofAuto());
+      storage = channel.map(mode, 0, byteCount, arena);
     }
   }
 
@@ -120,6 +121,14 @@ public final class PrebuiltBallots {
 
   public Ballot getBallot(int castRow) {
     return ByteReader.decodeFully(getSlot(castRow).toArray(JAVA_BYTE), Ballot::decode);
+  }
+
+  /** Unmaps the file, which frees a temporary one's disk space. Idempotent. */
+  @Override
+  public synchronized void close() {
+    if (arena.scope().isAlive()) {
+      arena.close();
+    }
   }
 
   private static int[] computeChainDepths(RowPlan plan) {

@@ -9,7 +9,8 @@ import org.mixvote.common.Hash;
 
 /** One election day: the election and the voters' actions, as packed columns in file order. */
 public final class Workload {
-  public static final int MAXIMUM_ROW_COUNT = 50_000_000;
+  /** Exceeds the largest roll; the answers to 30 questions still fit one array. */
+  public static final int MAXIMUM_ROW_COUNT = 70_000_000;
 
   static final String ELECTION_FILE_NAME = "election.json";
   static final String VOTES_FILE_NAME = "votes.csv";

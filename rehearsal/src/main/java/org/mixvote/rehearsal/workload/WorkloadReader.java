@@ -18,7 +18,7 @@ import org.mixvote.rehearsal.workload.WorkloadElection.WorkloadQuestion;
 
 /** Reads a workload directory. An error names the file, the line or key, and the cause. */
 public final class WorkloadReader {
-  private static final long MAXIMUM_VOTES_BYTE_COUNT = 4L << 30;
+  private static final long MAXIMUM_VOTES_BYTE_COUNT = 32L << 30;
 
   private static final int TIME_COLUMN = 0;
   private static final int VOTER_COLUMN = 1;

@@ -8,20 +8,13 @@ import org.mixvote.tlog.LogIdentity;
  * cost one verification. The cache key includes the signatures. Thread-safe.
  */
 public final class CheckpointVerifier {
-  private static final int DEFAULT_CACHE_CAPACITY = 1024;
+  private static final int CACHE_CAPACITY = 1024;
 
   private final LogIdentity identity;
-  private final int cacheCapacity;
   private final LinkedHashSet<CertifiedCheckpoint> verifiedCheckpoints = new LinkedHashSet<>();
 
   public CheckpointVerifier(LogIdentity identity) {
-    this(identity, DEFAULT_CACHE_CAPACITY);
-  }
-
-  /** Creates a verifier that caches {@code cacheCapacity} checkpoints, of about 1 KB each. */
-  public CheckpointVerifier(LogIdentity identity, int cacheCapacity) {
     this.identity = identity;
-    this.cacheCapacity = cacheCapacity;
   }
 
   public LogIdentity getIdentity() {
@@ -41,7 +34,7 @@ public final class CheckpointVerifier {
 
   private synchronized void addToCache(CertifiedCheckpoint checkpoint) {
     verifiedCheckpoints.add(checkpoint);
-    if (verifiedCheckpoints.size() > cacheCapacity) {
+    if (verifiedCheckpoints.size() > CACHE_CAPACITY) {
       verifiedCheckpoints.removeFirst();
     }
   }
