@@ -21,7 +21,6 @@ import org.mixvote.crypto.bayergroth.CascadeParameters;
 import org.mixvote.crypto.decryption.AggregateDecryption;
 import org.mixvote.crypto.elgamal.ListHandle;
 import org.mixvote.crypto.records.IndexRange;
-import org.mixvote.crypto.records.RecordCodec;
 import org.mixvote.crypto.shuffle.ProvenCommitment;
 import org.mixvote.crypto.shuffle.ShuffleFactors;
 import org.mixvote.election.entry.AggregateShareMessage;
@@ -288,10 +287,9 @@ public final class ElectionBenchmark {
             1,
             () ->
                 board.storeRecords(
-                    RecordCodec.encodePoints(
-                        checker
-                            .combineShares(snapshot, shardIndex, snapshot.count().shares())
-                            .orElseThrow())));
+                    checker
+                        .combineShares(snapshot, shardIndex, snapshot.count().shares())
+                        .orElseThrow()));
     driver.postMessage(
         TrusteeId.ofReplica(shardIndex),
         new PlaintextsMessage(getListHash(), shardIndex, plaintexts));

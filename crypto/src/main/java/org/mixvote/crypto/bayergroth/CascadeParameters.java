@@ -17,7 +17,7 @@ import org.mixvote.math.ScalarArray;
  */
 public record CascadeParameters(
     CommitmentKey commitmentKey, Point electionKey, ProofDimensions dimensions, int segmentSize) {
-  private static final int DEFAULT_SEGMENT_SIZE = 1 << 20;
+
   private static final int FORMAT_VERSION = 2;
 
   public CascadeParameters {
@@ -36,7 +36,7 @@ public record CascadeParameters(
         commitmentKey,
         electionKey,
         ProofDimensions.derive(ballotCount, roundLimit),
-        DEFAULT_SEGMENT_SIZE);
+        IndexRange.MAXIMUM_SEGMENT_SIZE);
   }
 
   /** Builds the tables that a prover otherwise builds first: 128 MB for 4,000,000 ballots. */
@@ -80,13 +80,7 @@ public record CascadeParameters(
 
   /** Splits the indexes of {@code [from, to)} that are not padding into segments of equal size. */
   List<IndexRange> splitRange(int from, int to) {
-    int size = Math.min(to, dimensions.getBallotCount()) - from;
-    if (size <= 0) {
-      return List.of();
-    }
-    return IndexRange.split(size, Math.ceilDiv(size, Math.ceilDiv(size, segmentSize))).stream()
-        .map(range -> new IndexRange(from + range.from(), from + range.to()))
-        .toList();
+    return new IndexRange(from, Math.min(to, dimensions.getBallotCount())).splitEvenly(segmentSize);
   }
 
   /**

@@ -3,18 +3,19 @@ package org.mixvote.crypto.decryption;
 import java.util.List;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.function.Consumer;
 import org.mixvote.common.ByteWriter;
 import org.mixvote.common.Hash;
 import org.mixvote.common.VerificationException;
 import org.mixvote.crypto.elgamal.ListHandle;
+import org.mixvote.crypto.records.DistinctPoints;
 import org.mixvote.crypto.records.IndexRange;
-import org.mixvote.crypto.schnorr.Challenge;
+import org.mixvote.crypto.records.RecordLayout;
+import org.mixvote.crypto.records.RecordSource;
 import org.mixvote.crypto.schnorr.ChaumPedersenProof;
-import org.mixvote.math.MultiScalarMultiplication;
 import org.mixvote.math.Point;
 import org.mixvote.math.PointArray;
 import org.mixvote.math.Scalar;
-import org.mixvote.math.ScalarArray;
 
 /**
  * Proves claimed plaintexts {@code M_i} with one threshold decryption: for random weights {@code
@@ -24,8 +25,8 @@ import org.mixvote.math.ScalarArray;
  * nothing more, whatever the claim is. Thread-safe.
  */
 public final class AggregateDecryption {
-  private final ListHandle list;
-  private final IndexRange shard;
+  private final ListHandle ciphertexts;
+  private final WeightedSum weights;
   private final Hash seed;
   private final Point base;
 
@@ -33,10 +34,15 @@ public final class AggregateDecryption {
    * Derives the weights from {@code claimHash}, which must bind the ciphertexts and the plaintexts.
    */
   public AggregateDecryption(ListHandle list, IndexRange shard, Hash claimHash) {
-    this.list = list;
-    this.shard = shard;
+    this(list.slice(shard), claimHash, IndexRange.MAXIMUM_SEGMENT_SIZE);
+  }
+
+  AggregateDecryption(ListHandle ciphertexts, Hash claimHash, int segmentSize) {
+    this.ciphertexts = ciphertexts;
     this.seed = ByteWriter.withLabel("mixvote/v1/aggregate-weights").writeHash(claimHash).toHash();
-    this.base = sumWeighted(list.readPoints(ListHandle.Component.FIRST, shard));
+    this.weights = new WeightedSum(seed, ciphertexts.size(), segmentSize);
+    this.base =
+        weights.sumPoints(segment -> ciphertexts.readPoints(ListHandle.Component.FIRST, segment));
   }
 
   /** Returns a proven share. {@code authorContext} must hash the election and the trustee. */
@@ -54,9 +60,20 @@ public final class AggregateDecryption {
             "aggregate.proof", computeContext(authorContext), verificationKey, base, share.point());
   }
 
-  /** Returns {@code sum t_i·(second_i - M_i)}, which needs no share. */
-  public Point sumMasks(PointArray plaintexts) {
-    return sumWeighted(list.readPoints(ListHandle.Component.SECOND, shard).subtract(plaintexts));
+  /**
+   * Returns {@code sum t_i·(second_i - M_i)}, which needs no share. {@code plaintextListener} gets
+   * each decoded segment in order.
+   *
+   * @throws org.mixvote.common.MalformedDataException if {@code plaintexts} is malformed
+   */
+  public Point sumMasks(RecordSource plaintexts, Consumer<PointArray> plaintextListener) {
+    RecordLayout.PLAINTEXTS.requireLayout(plaintexts, ciphertexts.size());
+    return weights.sumPoints(
+        segment -> {
+          PointArray points = DistinctPoints.decodePoints(plaintexts, segment);
+          plaintextListener.accept(points);
+          return ciphertexts.readPoints(ListHandle.Component.SECOND, segment).subtract(points);
+        });
   }
 
   /**
@@ -80,11 +97,6 @@ public final class AggregateDecryption {
     SortedMap<Integer, PointArray> points = new TreeMap<>();
     shares.forEach((index, share) -> points.put(index, PointArray.of(List.of(share.point()))));
     return points;
-  }
-
-  private Point sumWeighted(PointArray points) {
-    ScalarArray weights = Challenge.deriveWeights(seed, points.size());
-    return MultiScalarMultiplication.compute(points, weights);
   }
 
   private Hash computeContext(Hash authorContext) {

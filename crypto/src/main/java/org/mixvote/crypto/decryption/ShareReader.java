@@ -17,29 +17,29 @@ import org.mixvote.math.PointArray;
 /** Decodes one share segment by segment, in order, and accumulates the sums of its proof. */
 final class ShareReader {
   private final AuthoredShare share;
-  private final PointArray firstPoints;
+  private final int ballotCount;
   private final ShareStatement statement;
   private final MessageDigest digest = Hash.createDigest();
   private Point weightedBase = Point.IDENTITY;
   private Point weightedShare = Point.IDENTITY;
   private @Nullable VerificationException encodingDefect;
 
-  ShareReader(AuthoredShare share, PointArray firstPoints, Hash listHash) {
+  ShareReader(AuthoredShare share, int ballotCount, Hash listHash) {
     Hash shareHash = share.published().proof().shareHash();
     this.share = share;
-    this.firstPoints = firstPoints;
+    this.ballotCount = ballotCount;
     this.statement =
         ShareStatement.of(share.authorContext(), share.verificationKey(), listHash, shareHash);
   }
 
   /** Decodes the next segment into {@code target}, which is undefined if the share is malformed. */
-  void readSegment(IndexRange segment, PointArray target) {
+  void readSegment(IndexRange segment, PointArray firstPoints, PointArray target) {
     if (encodingDefect != null) {
       return;
     }
     RecordSource source = share.published().share();
     try {
-      RecordLayout.DECRYPTION_SHARE.requireLayout(source, firstPoints.size());
+      RecordLayout.DECRYPTION_SHARE.requireLayout(source, ballotCount);
       for (IndexRange batch : IndexRange.splitIntoBatches(segment.size())) {
         byte[] records = source.readRecords(segment.from() + batch.from(), batch.size());
         digest.update(records);
@@ -54,7 +54,7 @@ final class ShareReader {
     }
     List<Point> sums =
         MultiScalarMultiplication.computeAll(
-            List.of(segment.slice(firstPoints), target), statement.deriveWeights(segment));
+            List.of(firstPoints, target), statement.deriveWeights(segment));
     weightedBase = weightedBase.add(sums.get(0));
     weightedShare = weightedShare.add(sums.get(1));
   }

@@ -43,7 +43,7 @@ public record CiphertextList(PointArray first, PointArray second) implements Lis
     return first.size();
   }
 
-  /** Returns a view of the ciphertexts in {@code range}. */
+  @Override
   public CiphertextList slice(IndexRange range) {
     return new CiphertextList(range.slice(first), range.slice(second));
   }

@@ -1,7 +1,6 @@
 package org.mixvote.crypto.elgamal;
 
 import java.util.Objects;
-import org.mixvote.common.MalformedDataException;
 import org.mixvote.crypto.records.IndexRange;
 import org.mixvote.crypto.records.RecordCodec;
 import org.mixvote.crypto.records.RecordLayout;
@@ -19,15 +18,9 @@ record EncodedList(RecordSource records) implements ListHandle {
   public PointArray readPoints(Component component, IndexRange range) {
     RecordLayout.CIPHERTEXT_LIST.requireLayout(records, size());
     Objects.checkFromToIndex(range.from(), range.to(), size());
-    int firstRecord = range.from() + (component == Component.FIRST ? 0 : size());
-    PointArray points = PointArray.allocate(range.size());
-    try {
-      RecordCodec.decodePoints(records, firstRecord, points);
-    } catch (MalformedDataException exception) {
-      throw new MalformedDataException(
-          "in the segment from record " + firstRecord + ": " + exception.getMessage(), exception);
-    }
-    return points;
+    IndexRange indexes = range.addOffset(component == Component.FIRST ? 0 : size());
+    return RecordCodec.decodeSegment(
+        indexes, points -> RecordCodec.decodePoints(records, indexes.from(), points));
   }
 
   @Override

@@ -37,6 +37,11 @@ public interface ListHandle {
         readPoints(Component.FIRST, range), readPoints(Component.SECOND, range));
   }
 
+  /** Returns a view of the ciphertexts in {@code range}. */
+  default ListHandle slice(IndexRange range) {
+    return new ListSlice(this, range);
+  }
+
   /** Returns the whole list in memory: 128 bytes for each ciphertext. */
   default CiphertextList readAll() {
     return readRange(new IndexRange(0, size()));

@@ -13,7 +13,6 @@ import org.mixvote.math.PointArray;
  * a view, and any other read is a copy.
  */
 public final class SegmentedList implements ListHandle {
-  private static final int MAXIMUM_SEGMENT_SIZE = 1 << 20;
 
   private final int size;
   private final int segmentSize;
@@ -29,7 +28,7 @@ public final class SegmentedList implements ListHandle {
 
   /** Like {@link CiphertextList#decode}, in the segments that a Bayer-Groth verifier reads. */
   public static ListHandle decode(RecordSource records) {
-    return decode(records, MAXIMUM_SEGMENT_SIZE);
+    return decode(records, IndexRange.MAXIMUM_SEGMENT_SIZE);
   }
 
   static ListHandle decode(RecordSource records, int maximumSegmentSize) {

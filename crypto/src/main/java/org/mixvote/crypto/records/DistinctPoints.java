@@ -18,7 +18,7 @@ import org.mixvote.math.Scalar;
  */
 public final class DistinctPoints {
   /** Small enough that a batch of records occupies all cores. */
-  private static final int DECODING_BLOCK_SIZE = 1 << 12;
+  private static final int DECODING_BLOCK_SIZE = 1 << 10;
 
   /** For each point, its position in {@link #distinctIndexes}. */
   private final int[] ranks;
@@ -45,9 +45,13 @@ public final class DistinctPoints {
   /** Returns the result of {@link RecordCodec#decodePoints(RecordSource)}, or throws its error. */
   public static PointArray decodePoints(RecordSource source) {
     PointArray points = PointArray.allocate(source.getRecordCount());
-    source.decodeBatches(
-        0, points.size(), (batch, records) -> decodeBatch(records, batch.slice(points)));
+    decodePoints(source, 0, points);
     return points;
+  }
+
+  /** Decodes the records in {@code range}. */
+  public static PointArray decodePoints(RecordSource source, IndexRange range) {
+    return RecordCodec.decodeSegment(range, points -> decodePoints(source, range.from(), points));
   }
 
   /** Returns the result of {@link PointArray#multiplyVariableTime}. */
@@ -58,6 +62,11 @@ public final class DistinctPoints {
         .gather(distinct.distinctIndexes)
         .multiplyVariableTime(factor)
         .gather(distinct.ranks);
+  }
+
+  private static void decodePoints(RecordSource source, int firstIndex, PointArray target) {
+    source.decodeBatches(
+        firstIndex, target.size(), (batch, records) -> decodeBatch(records, batch.slice(target)));
   }
 
   private static void decodeBatch(byte[] records, PointArray target) {

@@ -10,6 +10,9 @@ public record IndexRange(int from, int to) {
   /** Large enough to occupy all cores, small enough to start before a transfer has ended. */
   private static final int BATCH_SIZE = 1 << 15;
 
+  /** Bounds the decoded points of one operation to 64 MiB; longer sums are hardly faster. */
+  public static final int MAXIMUM_SEGMENT_SIZE = 1 << 20;
+
   /** Splits {@code [0, size)} into the batches in which records are read and decoded. */
   public static List<IndexRange> splitIntoBatches(int size) {
     return split(size, BATCH_SIZE);
@@ -21,6 +24,20 @@ public record IndexRange(int from, int to) {
         .map(rangeIndex -> rangeIndex * rangeSize)
         .mapToObj(from -> new IndexRange(from, from + Math.min(rangeSize, size - from)))
         .toList();
+  }
+
+  /** Splits this range into the fewest segments of equal size, except for a shorter last one. */
+  public List<IndexRange> splitEvenly(int maximumSize) {
+    if (size() <= 0) {
+      return List.of();
+    }
+    return split(size(), Math.ceilDiv(size(), Math.ceilDiv(size(), maximumSize))).stream()
+        .map(range -> range.addOffset(from))
+        .toList();
+  }
+
+  public IndexRange addOffset(int offset) {
+    return new IndexRange(from + offset, to + offset);
   }
 
   public int size() {

@@ -1,7 +1,9 @@
 package org.mixvote.crypto.records;
 
 import java.security.MessageDigest;
+import java.util.function.Consumer;
 import org.mixvote.common.Hash;
+import org.mixvote.common.MalformedDataException;
 import org.mixvote.math.Point;
 import org.mixvote.math.PointArray;
 import org.mixvote.math.Scalar;
@@ -15,6 +17,11 @@ public final class RecordCodec {
   public static RecordSource encodePoints(PointArray points) {
     return RecordSource.of(
         Point.BYTE_COUNT, points.size(), range -> compressPoints(range.slice(points)));
+  }
+
+  /** Encodes {@code points} now, so that the result does not keep them in memory. */
+  public static RecordSource storePoints(PointArray points) {
+    return RecordSource.wrap(Point.BYTE_COUNT, compressPoints(points));
   }
 
   /** Returns a view that encodes {@code scalars} on demand. */
@@ -38,9 +45,7 @@ public final class RecordCodec {
   /** Returns SHA-256 of the concatenated records. */
   public static Hash hashRecords(RecordSource source) {
     MessageDigest digest = Hash.createDigest();
-    for (IndexRange batch : IndexRange.splitIntoBatches(source.getRecordCount())) {
-      digest.update(source.readRecords(batch.from(), batch.size()));
-    }
+    source.decodeBatches(0, source.getRecordCount(), (_, records) -> digest.update(records));
     return Hash.fromBytes(digest.digest());
   }
 
@@ -56,6 +61,21 @@ public final class RecordCodec {
         firstIndex,
         target.size(),
         (batch, records) -> batch.slice(target).decode(records, 0, Point.BYTE_COUNT));
+  }
+
+  /**
+   * Returns the points of {@code range}, which {@code decoder} fills, and names its start in an
+   * error.
+   */
+  public static PointArray decodeSegment(IndexRange range, Consumer<PointArray> decoder) {
+    PointArray points = PointArray.allocate(range.size());
+    try {
+      decoder.accept(points);
+    } catch (MalformedDataException exception) {
+      throw new MalformedDataException(
+          "in the segment from record " + range.from() + ": " + exception.getMessage(), exception);
+    }
+    return points;
   }
 
   public static ScalarArray decodeScalars(RecordSource source) {

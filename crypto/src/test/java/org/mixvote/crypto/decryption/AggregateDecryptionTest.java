@@ -1,7 +1,9 @@
 package org.mixvote.crypto.decryption;
 
+import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -10,7 +12,10 @@ import org.junit.jupiter.api.Test;
 import org.mixvote.common.ByteWriter;
 import org.mixvote.common.Hash;
 import org.mixvote.crypto.elgamal.CiphertextList;
+import org.mixvote.crypto.elgamal.ListHandle;
 import org.mixvote.crypto.records.IndexRange;
+import org.mixvote.crypto.records.RecordCodec;
+import org.mixvote.crypto.records.RecordSource;
 import org.mixvote.crypto.verificatum.ProtocolParameters;
 import org.mixvote.crypto.verificatum.PseudoRandomGenerator;
 import org.mixvote.math.Point;
@@ -64,11 +69,32 @@ class AggregateDecryptionTest {
     }
   }
 
+  @Test
+  void segmentsOfAShardGiveTheSumsOfTheWholeShard() {
+    CiphertextList list =
+        new CiphertextList(
+            PointArray.concatenate(List.of(plaintexts.slice(0, 1), ciphertexts.first())),
+            PointArray.concatenate(List.of(plaintexts.slice(0, 1), ciphertexts.second())));
+    AggregateDecryption whole = new AggregateDecryption(ciphertexts, new IndexRange(0, 2), CLAIM);
+    AggregateDecryption segmented =
+        new AggregateDecryption(
+            ListHandle.decodeOnDemand(list.toRecords()).slice(new IndexRange(1, 3)), CLAIM, 1);
+    RecordSource records = RecordCodec.encodePoints(plaintexts);
+    List<PointArray> segments = new ArrayList<>();
+
+    assertThat(segmented.sumMasks(records, segments::add))
+        .isEqualTo(whole.sumMasks(records, _ -> {}));
+    assertThat(segments)
+        .extracting(segment -> segment.get(0))
+        .containsExactly(plaintexts.get(0), plaintexts.get(1));
+    whole.verifyShare(AUTHOR, KEY, segmented.createShare(AUTHOR, SECRET));
+  }
+
   private void verifyClaim(Hash claimHash, PointArray claimedPlaintexts) {
     AggregateDecryption aggregate =
         new AggregateDecryption(ciphertexts, new IndexRange(0, ciphertexts.size()), claimHash);
     AggregateDecryption.verifyMaskSum(
-        aggregate.sumMasks(claimedPlaintexts),
+        aggregate.sumMasks(RecordCodec.encodePoints(claimedPlaintexts), _ -> {}),
         List.of(new TreeMap<>(Map.of(0, aggregate.createShare(AUTHOR, SECRET)))));
   }
 

@@ -23,8 +23,8 @@ import org.mixvote.crypto.decryption.AuthoredShare;
 import org.mixvote.crypto.decryption.ProvenShare;
 import org.mixvote.crypto.decryption.ThresholdDecryption;
 import org.mixvote.crypto.elgamal.ListHandle;
-import org.mixvote.crypto.records.DistinctPoints;
 import org.mixvote.crypto.records.IndexRange;
+import org.mixvote.crypto.records.RecordSource;
 import org.mixvote.election.entry.AccusationMessage;
 import org.mixvote.election.entry.AggregateShareMessage;
 import org.mixvote.election.entry.Logged;
@@ -92,17 +92,18 @@ public final class DecryptionVerifier {
   /** Section "Plaintexts and aggregate shares": decodes, weighs and counts the plaintexts. */
   public PlaintextSummary summarizePlaintexts(
       Manifest manifest, PlaintextClaim claim, AggregateDecryption aggregate) {
-    PointArray plaintexts;
+    RecordSource plaintexts =
+        BlobRecords.open(blobs, claim.entry().message().plaintexts().reference());
+    TallyCounter counter = new TallyCounter(manifest.getAnswerCodec());
     try {
-      plaintexts =
-          DistinctPoints.decodePoints(
-              BlobRecords.open(blobs, claim.entry().message().plaintexts().reference()));
+      Point maskSum =
+          aggregate.sumMasks(
+              plaintexts, segment -> counter.addTally(countPlaintexts(manifest, segment)));
+      return new PlaintextSummary.Decoded(maskSum, counter.toTally());
     } catch (MalformedDataException exception) {
       return new PlaintextSummary.Malformed(
           new VerificationException("plaintexts.encoding", String.valueOf(exception.getMessage())));
     }
-    return new PlaintextSummary.Decoded(
-        aggregate.sumMasks(plaintexts), countPlaintexts(manifest, plaintexts));
   }
 
   /**
@@ -234,7 +235,7 @@ public final class DecryptionVerifier {
 
   /** Returns the statement of a shard's decryption shares, which includes its {@code list_hash}. */
   public ThresholdDecryption hashShard(int shardIndex) {
-    return new ThresholdDecryption(sealedList.readRange(shards.get(shardIndex)));
+    return new ThresholdDecryption(sealedList.slice(shards.get(shardIndex)));
   }
 
   /** Returns one shard of the author's logged share, without verifying it. */

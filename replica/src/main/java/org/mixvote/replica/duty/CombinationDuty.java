@@ -4,11 +4,10 @@ import java.io.IOException;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Optional;
-import org.mixvote.crypto.records.RecordCodec;
+import org.mixvote.crypto.records.RecordSource;
 import org.mixvote.election.entry.PlaintextsMessage;
 import org.mixvote.election.state.ElectionSnapshot;
 import org.mixvote.election.state.Phase;
-import org.mixvote.math.PointArray;
 import org.mixvote.tlog.blob.StoredBlob;
 import org.mixvote.trustee.duty.Duty;
 import org.mixvote.trustee.duty.DutyContext;
@@ -50,7 +49,7 @@ final class CombinationDuty implements Duty {
     PlaintextsMessage message = messages.get(shardIndex);
     if (message == null) {
       StepTimer timer = context.startStep("combine", context.self());
-      Optional<PointArray> plaintexts =
+      Optional<RecordSource> plaintexts =
           context
               .pipeline()
               .getDecryptionChecker(snapshot)
@@ -59,7 +58,7 @@ final class CombinationDuty implements Duty {
         return;
       }
       timer.endPhase("combine");
-      StoredBlob blob = context.uploadRecords(RecordCodec.encodePoints(plaintexts.get()));
+      StoredBlob blob = context.uploadRecords(plaintexts.get());
       timer.endStep("upload");
       message = new PlaintextsMessage(snapshot.getSealedListHash().orElseThrow(), shardIndex, blob);
       messages.put(shardIndex, message);

@@ -2,7 +2,6 @@ package org.mixvote.replica.duty;
 
 import java.io.IOException;
 import java.util.List;
-import org.mixvote.crypto.records.RecordCodec;
 import org.mixvote.crypto.records.RecordSource;
 import org.mixvote.election.entry.DecryptionShareMessage;
 import org.mixvote.election.entry.Logged;
@@ -50,8 +49,6 @@ final class PlaintextRecoveryDuty implements Duty {
   private List<RecordSource> combineShares(
       ElectionSnapshot snapshot, int shardIndex, List<Logged<DecryptionShareMessage>> shares) {
     DecryptionChecker checker = context.pipeline().getDecryptionChecker(snapshot);
-    return checker.combineShares(snapshot, shardIndex, shares).stream()
-        .map(RecordCodec::encodePoints)
-        .toList();
+    return checker.combineShares(snapshot, shardIndex, shares).stream().toList();
   }
 }

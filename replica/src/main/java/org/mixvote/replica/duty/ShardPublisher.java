@@ -8,11 +8,10 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.BooleanSupplier;
 import org.mixvote.common.Hash;
 import org.mixvote.common.VerificationException;
-import org.mixvote.crypto.records.RecordCodec;
+import org.mixvote.crypto.records.RecordSource;
 import org.mixvote.election.entry.PlaintextsMessage;
 import org.mixvote.election.state.ElectionSnapshot;
 import org.mixvote.election.state.Phase;
-import org.mixvote.math.PointArray;
 import org.mixvote.trustee.board.TrusteeBoard;
 import org.mixvote.trustee.duty.DutyContext;
 import org.mixvote.trustee.duty.StepTimer;
@@ -90,7 +89,7 @@ final class ShardPublisher {
     SliceExchange exchange = board.getSliceExchange();
     StepTimer timer = context.startStep("combine", context.self());
     try {
-      PointArray plaintexts =
+      RecordSource plaintexts =
           ShardCollector.collectPlaintexts(
               plan,
               exchange,
@@ -101,7 +100,7 @@ final class ShardPublisher {
       PlaintextCheck check =
           new PlaintextCheck(snapshot, exchange, context.pipeline().verifySealedList(snapshot));
       // A stored blob asserts nothing until an entry names it, so the upload need not wait.
-      try (Upload upload = new Upload(context, RecordCodec.encodePoints(plaintexts))) {
+      try (Upload upload = new Upload(context, plaintexts)) {
         Optional<VerificationException> defect =
             check.findDefect(shardIndex, plaintexts, isCancelled);
         if (defect.isPresent()) {

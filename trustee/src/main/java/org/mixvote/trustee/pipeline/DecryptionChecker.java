@@ -5,6 +5,7 @@ import java.util.Optional;
 import org.mixvote.common.Hash;
 import org.mixvote.common.VerificationException;
 import org.mixvote.crypto.decryption.AggregateDecryption;
+import org.mixvote.crypto.records.RecordSource;
 import org.mixvote.election.entry.DecryptionShareMessage;
 import org.mixvote.election.entry.Logged;
 import org.mixvote.election.participant.TrusteeId;
@@ -13,7 +14,6 @@ import org.mixvote.election.state.ElectionSnapshot;
 import org.mixvote.election.state.count.PlaintextClaim;
 import org.mixvote.election.verification.DecryptionVerifier;
 import org.mixvote.election.verification.PlaintextFinding;
-import org.mixvote.math.PointArray;
 
 /**
  * Verifies the entries that follow the seal, against a sealed list that this node has verified. All
@@ -45,7 +45,7 @@ public final class DecryptionChecker {
    * Returns a shard's plaintexts if both committees have enough valid shares in {@code
    * readableShares}.
    */
-  public Optional<PointArray> combineShares(
+  public Optional<RecordSource> combineShares(
       ElectionSnapshot snapshot,
       int shardIndex,
       List<Logged<DecryptionShareMessage>> readableShares) {

@@ -9,13 +9,14 @@ import java.util.function.Function;
 import org.mixvote.common.VerificationException;
 import org.mixvote.crypto.decryption.AuthoredShare;
 import org.mixvote.crypto.decryption.ThresholdDecryption;
+import org.mixvote.crypto.records.RecordCodec;
+import org.mixvote.crypto.records.RecordSource;
 import org.mixvote.election.entry.DecryptionShareMessage;
 import org.mixvote.election.entry.Logged;
 import org.mixvote.election.participant.TrusteeId;
 import org.mixvote.election.state.ElectionSnapshot;
 import org.mixvote.election.verification.DecryptionVerifier;
 import org.mixvote.election.verification.Thresholds;
-import org.mixvote.math.PointArray;
 
 /** Verifies one shard of the decryption shares, and combines it into plaintexts. */
 final class ShardCombiner {
@@ -46,13 +47,13 @@ final class ShardCombiner {
    * unverified shares and verifies them on the way. If it fails, shares are verified before they
    * are selected, so any number of cheaters costs one wasted combination.
    */
-  synchronized Optional<PointArray> combineShares(
+  synchronized Optional<RecordSource> combineShares(
       ElectionSnapshot snapshot, List<Logged<DecryptionShareMessage>> entries) {
     while (true) {
       Optional<List<List<Logged<DecryptionShareMessage>>>> committees =
           Thresholds.selectEntries(
               snapshot.manifest(), entries, entry -> isUsable(snapshot, entry.author()));
-      Optional<PointArray> plaintexts =
+      Optional<RecordSource> plaintexts =
           committees.flatMap(selected -> tryCombination(snapshot, selected));
       if (committees.isEmpty() || plaintexts.isPresent()) {
         return plaintexts;
@@ -67,22 +68,22 @@ final class ShardCombiner {
         : defects.findValue(author).map(Optional::isEmpty).orElse(true);
   }
 
-  private Optional<PointArray> tryCombination(
+  private Optional<RecordSource> tryCombination(
       ElectionSnapshot snapshot, List<List<Logged<DecryptionShareMessage>>> committees) {
     Map<TrusteeId, AuthoredShare> shares = new HashMap<>();
     Function<Logged<DecryptionShareMessage>, AuthoredShare> opener =
         entry ->
             shares.computeIfAbsent(
                 entry.author(), author -> verifier.openShare(snapshot, author, shardIndex));
-    List<PointArray> segments = new ArrayList<>();
+    List<RecordSource> segments = new ArrayList<>();
     Map<AuthoredShare, VerificationException> shareDefects =
         decryption.combineShares(
             committees.stream().map(entries -> entries.stream().map(opener).toList()).toList(),
-            segments::add);
+            points -> segments.add(RecordCodec.storePoints(points)));
     shares.forEach(
         (author, share) -> defects.putValue(author, Optional.ofNullable(shareDefects.get(share))));
     return shareDefects.isEmpty()
-        ? Optional.of(PointArray.concatenate(segments))
+        ? Optional.of(RecordSource.concatenate(segments))
         : Optional.empty();
   }
 }

@@ -113,7 +113,7 @@ public final class SeededProver implements TrusteeProver {
   @Override
   public ProvenShare proveShare(
       Ceremony ceremony, ListHandle sealedList, IndexRange shard, RecordSource points) {
-    return new ThresholdDecryption(sealedList.readRange(shard))
+    return new ThresholdDecryption(sealedList.slice(shard))
         .proveShare(authorContext, recoverKeyShare(ceremony).orElseThrow(), points);
   }
 

@@ -35,13 +35,17 @@ public final class HttpSliceExchange implements SliceExchange, AutoCloseable {
   private static final int MINIMUM_BALLOT_COUNT = 200_000;
 
   private static final int REQUEST_COUNT_PER_CLIENT = 256;
-  private static final Duration REQUEST_TIMEOUT = Duration.ofSeconds(50);
+  private static final Duration MINIMUM_REQUEST_TIMEOUT = Duration.ofSeconds(50);
+
+  /** An answer can wait for a peer's verification and its whole share, which grow with the list. */
+  private static final Duration REQUEST_TIMEOUT_PER_VOTER = Duration.ofNanos(12_500);
 
   private final Vertx vertx;
   private final Manifest manifest;
   private final AddressSource addresses;
   private final TrusteeId self;
   private final NodeTls tls;
+  private final Duration requestTimeout;
   private final Map<TrusteeId, HttpEndpoint> endpoints = new ConcurrentHashMap<>();
 
   private volatile @Nullable Handler handler;
@@ -55,6 +59,12 @@ public final class HttpSliceExchange implements SliceExchange, AutoCloseable {
     this.addresses = addresses;
     this.self = manifest.requireTrustee(key);
     this.tls = new NodeTls(key.getSigningKey(), manifest.getElectionId());
+    this.requestTimeout = computeRequestTimeout(manifest.getRollSize());
+  }
+
+  static Duration computeRequestTimeout(int rollSize) {
+    Duration scaled = REQUEST_TIMEOUT_PER_VOTER.multipliedBy(rollSize);
+    return scaled.compareTo(MINIMUM_REQUEST_TIMEOUT) > 0 ? scaled : MINIMUM_REQUEST_TIMEOUT;
   }
 
   /** Adds the route to a node listener. */
@@ -85,7 +95,7 @@ public final class HttpSliceExchange implements SliceExchange, AutoCloseable {
       return answerRequest(self, request);
     }
     CompletableFuture<Response> response =
-        getEndpoint(peer).post(PATH, request.toBytes(), maximumByteCount, REQUEST_TIMEOUT);
+        getEndpoint(peer).post(PATH, request.toBytes(), maximumByteCount, requestTimeout);
     CompletableFuture<byte[]> body = response.thenApply(Response::getBody);
     var _ = body.whenComplete((_, _) -> response.cancel(false));
     return body;
@@ -114,9 +124,9 @@ public final class HttpSliceExchange implements SliceExchange, AutoCloseable {
     waiters.add(waiter);
     Optional.ofNullable(handler).ifPresent(waiter::complete);
     return waiter
-        .orTimeout(REQUEST_TIMEOUT.toMillis(), TimeUnit.MILLISECONDS)
+        .orTimeout(requestTimeout.toMillis(), TimeUnit.MILLISECONDS)
         .thenCompose(released -> released.handleRequest(sender, request))
-        .orTimeout(REQUEST_TIMEOUT.toMillis(), TimeUnit.MILLISECONDS);
+        .orTimeout(requestTimeout.toMillis(), TimeUnit.MILLISECONDS);
   }
 
   private HttpEndpoint getEndpoint(TrusteeId peer) {

@@ -10,11 +10,11 @@ import org.mixvote.common.VerificationException;
 import org.mixvote.crypto.decryption.AggregateDecryption;
 import org.mixvote.crypto.decryption.AggregateShare;
 import org.mixvote.crypto.elgamal.ListHandle;
+import org.mixvote.crypto.records.RecordSource;
 import org.mixvote.election.state.ElectionSnapshot;
 import org.mixvote.election.verification.DecryptionVerifier;
 import org.mixvote.election.verification.Defects;
 import org.mixvote.math.Point;
-import org.mixvote.math.PointArray;
 import org.mixvote.math.Scalar;
 
 /**
@@ -40,7 +40,7 @@ public final class PlaintextCheck {
    * @throws CancellationException once {@code isCancelled} holds
    */
   public Optional<VerificationException> findDefect(
-      int shardIndex, PointArray plaintexts, BooleanSupplier isCancelled)
+      int shardIndex, RecordSource plaintexts, BooleanSupplier isCancelled)
       throws InterruptedException {
     Hash nonce = Hash.generateNonce();
     try (ThresholdQuery query =
@@ -51,7 +51,7 @@ public final class PlaintextCheck {
             MAXIMUM_ANSWER_BYTE_COUNT)) {
       AggregateDecryption aggregate =
           new AggregateDecryption(sealedList, snapshot.getShards().get(shardIndex), nonce);
-      Point maskSum = aggregate.sumMasks(plaintexts);
+      Point maskSum = aggregate.sumMasks(plaintexts, _ -> {});
       List<SortedMap<Integer, AggregateShare>> shares =
           query.awaitAnswers(
               (author, body) -> {

@@ -12,8 +12,8 @@ import java.util.TreeMap;
 import java.util.function.BooleanSupplier;
 import org.mixvote.common.MalformedDataException;
 import org.mixvote.crypto.records.DistinctPoints;
+import org.mixvote.crypto.records.RecordSource;
 import org.mixvote.election.participant.TrusteeId;
-import org.mixvote.math.PointArray;
 
 /**
  * Fetches the unverified plaintexts of one shard from the combiners of its slices. A failed request
@@ -28,7 +28,7 @@ public final class ShardCollector {
   private final SlicePlan plan;
   private final PendingRequests requests;
   private final List<Integer> sliceIndexes;
-  private final SortedMap<Integer, PointArray> plaintextsBySlice = new TreeMap<>();
+  private final SortedMap<Integer, RecordSource> plaintextsBySlice = new TreeMap<>();
   private final Map<Integer, Integer> failureCounts = new HashMap<>();
 
   /** The least recently requested slice is first. */
@@ -52,7 +52,7 @@ public final class ShardCollector {
    * @throws IOException if every trustee has failed to combine one slice
    * @throws CancellationException once {@code isCancelled} holds
    */
-  public static PointArray collectPlaintexts(
+  public static RecordSource collectPlaintexts(
       SlicePlan plan,
       SliceExchange exchange,
       TrusteeId self,
@@ -67,7 +67,8 @@ public final class ShardCollector {
     }
   }
 
-  private PointArray collectSlices(ReadinessProbe probe) throws IOException, InterruptedException {
+  private RecordSource collectSlices(ReadinessProbe probe)
+      throws IOException, InterruptedException {
     sliceIndexes.forEach(sliceIndex -> requestSlice(plan.getCombiner(sliceIndex), sliceIndex));
     Optional<List<TrusteeId>> readyCombiners = Optional.empty();
     while (!missingIndexes.isEmpty()) {
@@ -82,7 +83,7 @@ public final class ShardCollector {
         hedgeRequests();
       }
     }
-    return PointArray.concatenate(List.copyOf(plaintextsBySlice.values()));
+    return RecordSource.concatenate(List.copyOf(plaintextsBySlice.values()));
   }
 
   private void handleAnswer(PendingRequests.Answer answer) throws IOException {
@@ -90,7 +91,8 @@ public final class ShardCollector {
     if (plaintextsBySlice.containsKey(sliceIndex)) {
       return;
     }
-    Optional<PointArray> plaintexts = answer.body().flatMap(body -> decodeSlice(sliceIndex, body));
+    Optional<RecordSource> plaintexts =
+        answer.body().flatMap(body -> openWellFormedSlice(sliceIndex, body));
     if (plaintexts.isPresent()) {
       plaintextsBySlice.put(sliceIndex, plaintexts.get());
       missingIndexes.remove(sliceIndex);
@@ -136,9 +138,11 @@ public final class ShardCollector {
         combiner, new SliceRequest.Plaintexts(sliceIndex), plan.getByteCount(sliceIndex));
   }
 
-  private Optional<PointArray> decodeSlice(int sliceIndex, byte[] body) {
+  private Optional<RecordSource> openWellFormedSlice(int sliceIndex, byte[] body) {
     try {
-      return Optional.of(DistinctPoints.decodePoints(plan.openRecords(sliceIndex, body)));
+      RecordSource records = plan.openRecords(sliceIndex, body);
+      var _ = DistinctPoints.decodePoints(records);
+      return Optional.of(records);
     } catch (MalformedDataException _) {
       return Optional.empty();
     }
