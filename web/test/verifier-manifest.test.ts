@@ -4,6 +4,7 @@ import { test } from "node:test";
 import { computeHash, utf8ToBytes } from "../src/protocol/encoding";
 import { verifyManifest } from "../src/verifier/election";
 import { MAXIMUM_TERELIUS_WIKSTROM_ROLL_SIZE } from "../src/verifier/limits";
+import { parseManifest } from "../src/verifier/manifest-schema";
 import { parseEpochMs, tryParseEpochNanoseconds } from "../src/verifier/time";
 import vectors from "./client-vectors.json";
 import { BAYER_GROTH, BoardBuilder, upgradeManifest } from "./verifier/board-builder";
@@ -133,6 +134,23 @@ test("an allowance needs version 4, and covers both turns", () => {
   assert.throws(() => verifyText(addAllowance(VERSION_4_TEXT, 31_999)), /31999 is below/);
   assert.throws(() => verifyText(addAllowance(VERSION_4_TEXT, 604_800_001)), /allowance_ms/);
   assert.throws(() => verifyText(addAllowance(VERSION_2_TEXT, 32_000)), /no key allowance_ms/);
+});
+
+test("the limit of the roll size and of the minimum ballot count is 2^26 from version 4 on", () => {
+  for (const [text, limit] of [
+    [VERSION_2_TEXT, 20_000_000],
+    [VERSION_4_TEXT, 2 ** 26],
+  ] as const) {
+    for (const [field, expectedError] of [
+      [/("minimum_ballot_count":)\d+/, /manifest\.content: minimum_ballot_count/],
+      [/("size":)\d+(?=,"signatures")/, /manifest\.content: roll\.size/],
+    ] as const) {
+      const parseWithCount = (count: number) =>
+        parseManifest(utf8ToBytes(text.replace(field, (_, key) => key + count)));
+      assert.ok(JSON.stringify(parseWithCount(limit)).includes(`:${limit},`));
+      assert.throws(() => parseWithCount(limit + 1), expectedError);
+    }
+  }
 });
 
 test("a manifest of version 4 names its shuffle proof", () => {

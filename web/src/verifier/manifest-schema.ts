@@ -98,7 +98,8 @@ const OFFSET_TIME = v.pipe(
 );
 const TIMEOUT = defineInteger(1, 7 * DAY_MS);
 const COUNT = defineInteger(1);
-const VOTER_COUNT = defineInteger(1, 20_000_000);
+const MAXIMUM_VOTER_COUNT_BEFORE_VERSION_4 = 20_000_000;
+const VOTER_COUNT = defineInteger(1, 2 ** 26);
 
 function defineIdentities(role: string, maximumLength: number) {
   const identity = v.object({
@@ -204,11 +205,18 @@ export function parseManifest(bytes: Uint8Array): Manifest {
     "manifest.encoding",
     "the manifest is not in its canonical encoding",
   );
-  const { format_version, presentation, questions } = result.output;
+  const { format_version, presentation, questions, roll, minimum_ballot_count } = result.output;
   requireCheck(
     format_version >= 4 || !(presentation || questions.some(({ explanation }) => explanation)),
     "manifest.version",
     `version ${format_version} has no key presentation or explanation`,
   );
+  for (const [key, count] of Object.entries({ minimum_ballot_count, "roll.size": roll.size })) {
+    requireCheck(
+      format_version >= 4 || count <= MAXIMUM_VOTER_COUNT_BEFORE_VERSION_4,
+      "manifest.content",
+      `${key} ${count} exceeds ${MAXIMUM_VOTER_COUNT_BEFORE_VERSION_4}, the limit of version ${format_version}`,
+    );
+  }
   return result.output;
 }
