@@ -14,6 +14,7 @@ import {
   readValue,
   recordBallots,
   SAVED,
+  signIn,
   waitForText,
 } from "./steps";
 
@@ -87,8 +88,7 @@ export function registerCountingTests({ cluster, testInBrowser }: Fixture): void
       assert.ok(audit.verified);
       await clickButton(page, CAST_BUTTON);
       await waitForText(page, "This ballot was not saved");
-      await page.goto(voter.url);
-      await clickButton(page, "Continue");
+      await signIn(page, voter);
       await waitForText(page, "Your ballot was counted");
       assert.equal(await readValue(page, "Tracking code"), countedCode);
 

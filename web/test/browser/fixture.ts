@@ -2,6 +2,7 @@ import assert from "node:assert/strict";
 import { after, test } from "node:test";
 import { chromium, type Page } from "playwright-core";
 import { startCluster } from "./cluster";
+import { ACTION_DELAY_MS, applyPageSlowdown } from "./slowdown";
 import { VIEWPORTS } from "./steps";
 
 export const STEP_TIMEOUT_MS = 60_000;
@@ -20,6 +21,7 @@ export async function startBrowser() {
   const browser = await chromium.launch({
     executablePath: process.env.MIXVOTE_CHROMIUM,
     args: ["--disable-gpu", "--disable-quic", "--disable-background-networking"],
+    slowMo: ACTION_DELAY_MS,
   });
   after(() => browser.close());
 
@@ -36,6 +38,7 @@ export async function startBrowser() {
       context.on("weberror", (event) => errors.push(event.error()));
       const page = await context.newPage();
       try {
+        await applyPageSlowdown(page);
         await run(page);
         assert.deepEqual(errors, []);
       } finally {

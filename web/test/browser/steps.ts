@@ -4,6 +4,7 @@ import axe from "axe-core";
 import decodeQrCode from "jsqr";
 import type { Page } from "playwright-core";
 import type { SampleVoter } from "./cluster";
+import { CLICK_DELAY_MS } from "./slowdown";
 
 export const VIEWPORTS = {
   desktop: { width: 1200, height: 800 },
@@ -16,8 +17,21 @@ export const UNCONFIRMED = "Not saved yet, may still count";
 
 /** The pointer then moves away, so that the next click is no repeated one. */
 export async function clickButton(page: Page, name: string | RegExp): Promise<void> {
-  await page.getByRole("button", { name }).click();
+  await page.getByRole("button", { name }).click({ delay: CLICK_DELAY_MS });
   await page.mouse.move(0, 0);
+}
+
+/** A click is lost if a response moves the button between the press and the release. A key is not. */
+export function pressButton(page: Page, name: string): Promise<void> {
+  return page.getByRole("button", { name }).press("Enter");
+}
+
+/** Opens a letter's link and submits its codes, above which a notice may appear at any time. */
+export async function signIn(page: Page, { url }: Pick<SampleVoter, "url">): Promise<void> {
+  await page.goto(url);
+  // Within one document, the previous screen remains until the page has consumed the fragment.
+  await page.waitForURL(({ hash }) => !hash.includes("code="), { waitUntil: "commit" });
+  await pressButton(page, "Continue");
 }
 
 export function waitForText(page: Page, text: string): Promise<void> {
@@ -132,20 +146,20 @@ export async function downloadFile(page: Page, name: string): Promise<string> {
 
 export async function scanQrCode(page: Page): Promise<string> {
   const showButton = page.locator(".code-card > button");
+  const image = page.getByRole("img", { name: /QR/ });
+  await showButton.or(image).waitFor();
   if (await showButton.isVisible()) await showButton.press("Enter");
-  const { width, pixels } = await page
-    .getByRole("img", { name: /QR/ })
-    .evaluate((svg: SVGSVGElement) => {
-      const scale = 3;
-      const size = svg.viewBox.baseVal.width * scale;
-      const canvas = new OffscreenCanvas(size, size).getContext("2d")!;
-      canvas.fillStyle = "white";
-      canvas.fillRect(0, 0, size, size);
-      canvas.fillStyle = "black";
-      canvas.scale(scale, scale);
-      canvas.fill(new Path2D(svg.firstElementChild!.getAttribute("d")!));
-      return { width: size, pixels: canvas.getImageData(0, 0, size, size).data.join() };
-    });
+  const { width, pixels } = await image.evaluate((svg: SVGSVGElement) => {
+    const scale = 3;
+    const size = svg.viewBox.baseVal.width * scale;
+    const canvas = new OffscreenCanvas(size, size).getContext("2d")!;
+    canvas.fillStyle = "white";
+    canvas.fillRect(0, 0, size, size);
+    canvas.fillStyle = "black";
+    canvas.scale(scale, scale);
+    canvas.fill(new Path2D(svg.firstElementChild!.getAttribute("d")!));
+    return { width: size, pixels: canvas.getImageData(0, 0, size, size).data.join() };
+  });
   return decodeQrCode(Uint8ClampedArray.from(pixels.split(","), Number), width, width)!.data;
 }
 

@@ -104,6 +104,7 @@ export function registerVotingTests({ cluster, testInBrowser }: Fixture): void {
     await waitForText(page, "You also need code 2");
     await page.clock.setFixedTime(Date.now() + 11 * 60_000);
     await page.reload();
+    await waitForText(page, "Enter your voting codes");
     assert.deepEqual(await readStorage(page), []);
   });
 
@@ -128,6 +129,7 @@ export function registerVotingTests({ cluster, testInBrowser }: Fixture): void {
     await inspectScreen(page, "receipt-print", "Tracking code");
     await page.emulateMedia({ media: "screen" });
     await page.reload();
+    await waitForText(page, SAVED);
     const trackingUrl = await scanQrCode(page);
     await finishSession(page);
     await page.goBack();

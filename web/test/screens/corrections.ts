@@ -20,6 +20,7 @@ import { MockBoard } from "../mock/board";
 import { PAGE_URL, type SiteTest } from "../mock/site";
 
 const MINIMUM_CONTROL_HEIGHT_PX = 44;
+const MAXIMUM_ROLL_SIZE = 2 ** 26;
 
 function readAnswers(page: Page): Promise<string[]> {
   return page.locator(".answers strong").allInnerTexts();
@@ -67,7 +68,11 @@ export function registerCorrectionTests(testSite: SiteTest): void {
 
   testSite("a replayed status of a suspension prevents no cast", async (page, site) => {
     site.board.alterStatus = (status) => ({ ...status, phase: "suspended" });
-    await prepareBallot(page, site.getVoter(1));
+    await page.goto(site.getVoter(1).url);
+    await waitForText(page, "Voting is suspended");
+    await clickButton(page, "Continue");
+    await chooseAnswers(page, ["Yes", "A tram line"]);
+    await waitForText(page, "Review your ballot");
     await waitForText(page, "Voting is suspended");
     await castBallot(page);
   });
@@ -94,6 +99,29 @@ export function registerCorrectionTests(testSite: SiteTest): void {
       await page.getByLabel("Code 2").fill(second);
       await page.locator(".field-error").waitFor({ state: "detached" });
     },
+  );
+
+  testSite(
+    "the last voter of the largest roll votes, and the next number is not on the roll",
+    async (page, { board }) => {
+      const codes = board.getCodes(MAXIMUM_ROLL_SIZE - 1);
+      await page.goto(PAGE_URL);
+      await typeCredentials(page, MAXIMUM_ROLL_SIZE, codes);
+      await waitForText(page, "is not on the roll");
+      await page.getByLabel("Voter number").fill("67,108,863");
+      await clickButton(page, "Continue");
+      await chooseAnswers(page, ["Yes", "Neither"]);
+      await castBallot(page);
+      assert.equal(await readValue(page, "Voter number"), "67108863");
+      assert.deepEqual([...board.currentBallots.keys()], [MAXIMUM_ROLL_SIZE - 1]);
+      board.alterStatus = (status) => ({
+        ...status,
+        turnout: { ...status.turnout, voter_count: MAXIMUM_ROLL_SIZE },
+      });
+      await page.goto(`${PAGE_URL}#page=watch`);
+      await inspectScreen(page, "watch-largest-roll", "67,108,864 of 67,108,864");
+    },
+    new MockBoard(4, { roll: { size: MAXIMUM_ROLL_SIZE } }),
   );
 
   testSite(

@@ -4,14 +4,17 @@ import { computeTrackingCode, parseReceipt } from "../../src/protocol/receipt";
 import {
   assertOnlyBallotIsStored,
   CAST_BUTTON,
+  CAST_ROUTE,
   castBallot,
   clickButton,
   inspectScreen,
   prepareBallot,
+  pressButton,
   readScreen,
   readValue,
   recordBallots,
   SAVED,
+  signIn,
   UNCONFIRMED,
   waitForText,
 } from "../browser/steps";
@@ -22,14 +25,20 @@ async function castUnderFault(page: Page, site: Site, injectFault: () => void): 
   await page.clock.install();
   await prepareBallot(page, site.getVoter(1));
   injectFault();
-  await clickButton(page, CAST_BUTTON);
+  const [request] = await Promise.all([
+    page.waitForRequest(CAST_ROUTE),
+    clickButton(page, CAST_BUTTON),
+  ]);
+  // The clock's jump does not wait for the network. This waits for a response or a failure.
+  await request.response();
   await page.clock.fastForward(6000);
   await waitForText(page, UNCONFIRMED);
 }
 
-async function signIn(page: Page, site: Site, rollIndex: number): Promise<void> {
-  await page.goto(site.getVoter(rollIndex).url);
-  await clickButton(page, "Continue");
+/** A request that the page has already issued can reach the mock late, and must be lost too. */
+async function restoreNetwork(page: Page, site: Site): Promise<void> {
+  await page.evaluate(async () => void (await fetch("election.json")));
+  site.network = "working";
 }
 
 export function registerSendingTests(testSite: SiteTest): void {
@@ -48,8 +57,8 @@ export function registerSendingTests(testSite: SiteTest): void {
     await castUnderFault(page, site, () => (site.network = "losingRequests"));
     const fingerprint = await readValue(page, "Ballot fingerprint");
     await clickButton(page, "Stop");
-    site.network = "working";
-    await signIn(page, site, 1);
+    await restoreNetwork(page, site);
+    await signIn(page, site.getVoter(1));
     await inspectScreen(page, "current-ballot", "Your current ballot was saved on");
     assert.match(await readScreen(page), /saved on \d+ Feb 2020, \d+:\d+:12/);
     assert.equal(await readValue(page, "Tracking code"), computeTrackingCode(receipt));
@@ -64,7 +73,7 @@ export function registerSendingTests(testSite: SiteTest): void {
     await inspectScreen(page, "stopped", "but this ballot may still count");
     const fingerprint = await readValue(page, "Ballot fingerprint");
     site.network = "working";
-    await signIn(page, site, 1);
+    await signIn(page, site.getVoter(1));
     await waitForText(page, "You have already voted");
     assert.equal(await readValue(page, "Ballot fingerprint"), fingerprint);
   });
@@ -96,6 +105,7 @@ export function registerSendingTests(testSite: SiteTest): void {
     await prepareBallot(page, site.getVoter(1));
     await castBallot(page);
     await page.getByRole("link", { name: "Check receipt" }).press("Enter");
+    await waitForText(page, "Check your receipt");
     site.board.castBallot(1);
     site.network = "losingRequests";
     await page.getByRole("link", { name: "Vote", exact: true }).click();
@@ -115,7 +125,7 @@ export function registerSendingTests(testSite: SiteTest): void {
       site.board.stage = "closed";
       await page.goto(PAGE_URL);
       await inspectScreen(page, "sign-in-closed", "Polls have closed");
-      await signIn(page, site, 2);
+      await signIn(page, site.getVoter(2));
       await inspectScreen(page, "no-ballot", "nobody has voted in your name");
       const textsByStage = {
         suspended: "either reopen or close",
@@ -124,7 +134,7 @@ export function registerSendingTests(testSite: SiteTest): void {
       };
       for (const stage of ["suspended", "closed", "counted"] as const) {
         site.board.stage = stage;
-        await signIn(page, site, 1);
+        await signIn(page, site.getVoter(1));
         assert.equal(await readValue(page, "Tracking code"), computeTrackingCode(receipt));
         await waitForText(page, textsByStage[stage]);
       }
@@ -144,8 +154,11 @@ export function registerSendingTests(testSite: SiteTest): void {
       site.network = network;
       // A replica is asked again only after the page has handled its first failure.
       const urls = new Set<string>();
-      const retry = page.waitForRequest((request) => urls.size === urls.add(request.url()).size);
-      await clickButton(page, "Continue");
+      const retry = page.waitForRequest(
+        (request) =>
+          request.url().includes("/v1/credentials/") && urls.size === urls.add(request.url()).size,
+      );
+      await pressButton(page, "Continue");
       await retry;
       await page.clock.fastForward(25_000);
       await waitForText(page, textsByNetwork[network]);

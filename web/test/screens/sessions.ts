@@ -8,6 +8,7 @@ import {
   inspectScreen,
   prepareBallot,
   readScreen,
+  scanQrCode,
   waitForText,
 } from "../browser/steps";
 import { MockBoard } from "../mock/board";
@@ -21,6 +22,20 @@ export function registerSessionTests(testSite: SiteTest): void {
     await page.reload();
     await inspectScreen(page, "reloaded", "The answers entered here were not cast");
     assert.doesNotMatch(await readScreen(page), /is saved|Tracking code/);
+  });
+
+  testSite("a reload that connects late restores the receipt", async (page, site) => {
+    await prepareBallot(page, site.getVoter(1));
+    const trackingCode = await castBallot(page);
+    const connection = new EventEmitter();
+    const connected = once(connection, "connected");
+    await page.route(/election\.json/, (route) => connected.then(() => route.fallback()));
+    await page.reload();
+    const [url] = await Promise.all([
+      scanQrCode(page),
+      waitForText(page, "Contacting the election").then(() => connection.emit("connected")),
+    ]);
+    assert.equal(new URLSearchParams(new URL(url).hash).get("tracking"), trackingCode);
   });
 
   testSite("finishing clears the first letter's tab and the storage", async (page, site) => {
