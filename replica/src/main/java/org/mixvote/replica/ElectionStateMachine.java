@@ -3,6 +3,7 @@ package org.mixvote.replica;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.TreeMap;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
@@ -15,6 +16,7 @@ import org.mixvote.election.entry.BallotEntry;
 import org.mixvote.election.state.ElectionSnapshot;
 import org.mixvote.election.state.ElectionState;
 import org.mixvote.election.state.rejection.RejectionCode;
+import org.mixvote.election.state.time.Schedule;
 import org.mixvote.replica.status.Availability;
 
 /**
@@ -94,6 +96,13 @@ public final class ElectionStateMachine implements StateMachine {
   @Override
   public DueEntries getDueEntries() {
     return dueEntries;
+  }
+
+  /** The count waits for the tick that closes the polls. */
+  @Override
+  public OptionalLong findTransitionTimeMillis() {
+    Schedule schedule = state.getSnapshot().schedule();
+    return schedule.isOpen() ? OptionalLong.of(schedule.closingTimeMs()) : OptionalLong.empty();
   }
 
   @Override

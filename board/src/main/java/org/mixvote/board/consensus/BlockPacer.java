@@ -3,11 +3,13 @@ package org.mixvote.board.consensus;
 import java.util.ArrayDeque;
 import java.util.Collections;
 import java.util.Deque;
+import java.util.OptionalLong;
 import org.mixvote.board.environment.ReplicaContext;
 import org.mixvote.board.mempool.ForwardReceiver;
 import org.mixvote.board.mempool.Mempool;
 import org.mixvote.board.message.Block;
 import org.mixvote.board.message.VoteStatement;
+import org.mixvote.board.state.StateMachine;
 
 /**
  * Decides when a leader proposes. Each block costs every replica the same signatures, messages and
@@ -33,6 +35,7 @@ final class BlockPacer {
   private static final long BASELINE_DRIFT_MILLIS = 1000;
 
   private final ReplicaContext context;
+  private final StateMachine stateMachine;
   private final Mempool mempool;
   private final ForwardReceiver forwardReceiver;
   private final RoundTimer timer;
@@ -47,8 +50,13 @@ final class BlockPacer {
   private long roundStartMillis;
 
   BlockPacer(
-      ReplicaContext context, Mempool mempool, ForwardReceiver forwardReceiver, RoundTimer timer) {
+      ReplicaContext context,
+      StateMachine stateMachine,
+      Mempool mempool,
+      ForwardReceiver forwardReceiver,
+      RoundTimer timer) {
     this.context = context;
+    this.stateMachine = stateMachine;
     this.mempool = mempool;
     this.forwardReceiver = forwardReceiver;
     this.timer = timer;
@@ -64,11 +72,7 @@ final class BlockPacer {
         roundStartMillis
             + Math.min(computeDelayMillis(round), timer.getMaximumProposalDelayMillis());
     if (round == 0) {
-      long intervalMillis =
-          mempool.getEntryCount() > 0
-              ? context.getLimits().blockIntervalMillis()
-              : context.getTimeouts().tickIntervalMillis();
-      dueMillis = Math.max(dueMillis, lastProposalMillis + intervalMillis);
+      dueMillis = Math.max(dueMillis, computeEarliestProposalMillis());
     }
     return context.getNowMillis() >= dueMillis || context.pollDeadline(dueMillis);
   }
@@ -85,6 +89,20 @@ final class BlockPacer {
     }
     hasProposed = false;
     startedRound = VoteStatement.NO_ROUND;
+  }
+
+  private long computeEarliestProposalMillis() {
+    long busyMillis = lastProposalMillis + context.getLimits().blockIntervalMillis();
+    if (mempool.getEntryCount() > 0) {
+      return busyMillis;
+    }
+    long idleMillis = lastProposalMillis + context.getTimeouts().tickIntervalMillis();
+    OptionalLong transitionMillis = stateMachine.findTransitionTimeMillis();
+    if (transitionMillis.isEmpty()) {
+      return idleMillis;
+    }
+    long remainingMillis = transitionMillis.getAsLong() - context.getHost().getWallTimeMillis();
+    return Math.min(idleMillis, Math.max(busyMillis, context.getNowMillis() + remainingMillis));
   }
 
   private long computeDelayMillis(int round) {

@@ -63,7 +63,7 @@ public final class Consensus {
     this.preverifier = new BlockPreverifier(context, stateMachine, mempool);
     this.validator = new ProposalValidator(context, stateMachine, ledger, mempool, peers);
     this.timer = new RoundTimer(context, mempool, prober::getHeightMillis);
-    this.pacer = new BlockPacer(context, mempool, forwardReceiver, timer);
+    this.pacer = new BlockPacer(context, stateMachine, mempool, forwardReceiver, timer);
     this.futureMessages = new FutureMessages(context);
     this.messages = new InstanceMessages(context, ledger);
     VoteRecord stored = context.getStore().readVoteRecord();

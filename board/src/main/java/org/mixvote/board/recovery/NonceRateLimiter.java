@@ -4,6 +4,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalInt;
+import java.util.OptionalLong;
 import org.mixvote.board.environment.ReplicaContext;
 import org.mixvote.board.mempool.Preverifier;
 import org.mixvote.board.state.DueEntries;
@@ -48,6 +49,11 @@ public final class NonceRateLimiter implements StateMachine {
   @Override
   public DueEntries getDueEntries() {
     return delegate.getDueEntries();
+  }
+
+  @Override
+  public OptionalLong findTransitionTimeMillis() {
+    return delegate.findTransitionTimeMillis();
   }
 
   @Override

@@ -2,6 +2,7 @@ package org.mixvote.board.state;
 
 import java.util.List;
 import java.util.Map;
+import java.util.OptionalLong;
 
 /** The deterministic application whose entries the board orders. An exception stops the board. */
 public interface StateMachine {
@@ -32,6 +33,14 @@ public interface StateMachine {
 
   default DueEntries getDueEntries() {
     return DueEntries.NONE;
+  }
+
+  /**
+   * Returns the wall time from which a tick alone changes the applied state, so that an idle leader
+   * proposes one then, and not only after the tick interval. Called on the consensus thread.
+   */
+  default OptionalLong findTransitionTimeMillis() {
+    return OptionalLong.empty();
   }
 
   /**

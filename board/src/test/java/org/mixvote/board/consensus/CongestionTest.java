@@ -69,7 +69,9 @@ class CongestionTest {
             new Preverifier(context.getAuthenticator(), stateMachine),
             peers,
             submissions);
-    pacer = new BlockPacer(context, mempool, receiver, new RoundTimer(context, mempool, () -> 0));
+    pacer =
+        new BlockPacer(
+            context, stateMachine, mempool, receiver, new RoundTimer(context, mempool, () -> 0));
   }
 
   @ParameterizedTest
@@ -130,6 +132,15 @@ class CongestionTest {
     assertThat(measurePauseAfterHeight(400, 2)).isZero();
     assertThat(measurePauseAfterHeight(400, 100)).isEqualTo(500 / 3);
     assertThat(measurePauseAfterHeight(70, 100)).isZero();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"-5000, 25", "10, 25", "300, 300", "5000, 1000"})
+  void idleLeaderProposesAtTheTransitionTimeBetweenTheBlockAndTickIntervals(
+      long transitionDelayMillis, long expectedPauseMillis) {
+    stateMachine.setTransitionTimeMillis(host.getWallTimeMillis() + transitionDelayMillis);
+
+    assertThat(measurePauseAfterHeight(0, 1)).isEqualTo(expectedPauseMillis);
   }
 
   @Test

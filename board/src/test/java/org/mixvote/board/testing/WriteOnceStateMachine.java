@@ -9,6 +9,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -26,9 +27,19 @@ public final class WriteOnceStateMachine implements StateMachine {
   private boolean hasForkAlarm;
   private final List<Entry> appliedEntries = Collections.synchronizedList(new ArrayList<>());
   private int verifiedBlockCount;
+  private OptionalLong transitionTimeMillis = OptionalLong.empty();
 
   public static Entry createEntry(String key, String value) {
     return Entry.of((key + "=" + value).getBytes(UTF_8));
+  }
+
+  public void setTransitionTimeMillis(long timeMillis) {
+    transitionTimeMillis = OptionalLong.of(timeMillis);
+  }
+
+  @Override
+  public OptionalLong findTransitionTimeMillis() {
+    return transitionTimeMillis;
   }
 
   public int getVerifiedBlockCount() {
