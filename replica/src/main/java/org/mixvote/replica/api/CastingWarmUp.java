@@ -6,6 +6,7 @@ import io.vertx.core.http.HttpServerOptions;
 import java.io.IOException;
 import java.net.URI;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -52,7 +53,10 @@ public final class CastingWarmUp implements AutoCloseable {
   private static final Logger LOGGER = LoggerFactory.getLogger(CastingWarmUp.class);
 
   /** A smaller election never has a load that cold code cannot serve. */
-  private static final int MINIMUM_ROLL_SIZE = 100_000;
+  private static final int MINIMUM_ROLL_SIZE = 10_000;
+
+  /** With fewer cores for each replica of a shared host, the warm-ups run into the polls. */
+  private static final int MINIMUM_SHARED_CORE_COUNT = 4;
 
   /** With this many logged ballots, real traffic has taken over. */
   private static final int WARM_BALLOT_COUNT = 1000;
@@ -76,16 +80,16 @@ public final class CastingWarmUp implements AutoCloseable {
     this.answers = new AnswerBuilder(board, new FinalLog(), state.getSnapshot().manifest(), key);
   }
 
-  /**
-   * Starts in the background, unless the election is small or replicas share a host and its cores.
-   */
+  /** Starts in the background, unless the election is small or replicas share too few cores. */
   public static CastingWarmUp start(
       Vertx vertx, Board board, ElectionState state, KeyFile key, AddressBook addresses) {
     CastingWarmUp warmUp = new CastingWarmUp(board, state, key);
     long hostCount =
         addresses.replicas().stream().map(replica -> replica.consensus().host()).distinct().count();
-    if (hostCount == addresses.replicas().size()
-        && state.getSnapshot().manifest().getRollSize() >= MINIMUM_ROLL_SIZE
+    if (isWorthwhile(
+            state.getSnapshot().manifest().getRollSize(),
+            Math.ceilDiv(addresses.replicas().size(), (int) hostCount),
+            Runtime.getRuntime().availableProcessors())
         && warmUp.isUseful()) {
       warmUp.executor.execute(
           () -> {
@@ -99,6 +103,11 @@ public final class CastingWarmUp implements AutoCloseable {
           });
     }
     return warmUp;
+  }
+
+  static boolean isWorthwhile(int rollSize, int replicasPerHost, int coreCount) {
+    return rollSize >= MINIMUM_ROLL_SIZE
+        && (replicasPerHost == 1 || coreCount >= MINIMUM_SHARED_CORE_COUNT * replicasPerHost);
   }
 
   @Override
@@ -153,14 +162,16 @@ public final class CastingWarmUp implements AutoCloseable {
     BallotVerifier verifier = new BallotVerifier(context);
     verifier.verifyAll(batch);
     verifier.verify(batch.getLast());
+    List<CompletableFuture<?>> responses = new ArrayList<>();
     for (Ballot ballot : batch) {
       byte[] entry = new BallotEntry(ballot).toEntry();
-      Futures.await(
+      responses.add(
           endpoint.post(PATH + "?log_size=1", entry, Receipt.MAXIMUM_BYTE_COUNT, TIMEOUT));
       if (ballot.getRollIndex() % 8 == 0) {
         temporaryKey.getVerifyingKey().verify("warm_up.signature", entry, temporaryKey.sign(entry));
       }
     }
+    Futures.await(CompletableFuture.allOf(responses.toArray(CompletableFuture<?>[]::new)));
   }
 
   private CompletableFuture<Response> answerRequest(Request request) {

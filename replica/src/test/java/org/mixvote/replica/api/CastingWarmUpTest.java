@@ -10,6 +10,8 @@ import java.util.Map;
 import java.util.Optional;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.mixvote.board.Board;
 import org.mixvote.board.state.Entry;
 import org.mixvote.board.state.Rejection;
@@ -44,6 +46,19 @@ class CastingWarmUpTest {
 
     @Override
     public void close() {}
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "9999, 1, 32, false",
+    "10000, 1, 2, true",
+    "10000, 7, 27, false",
+    "10000, 7, 28, true"
+  })
+  void needsALargeRollAndOwnCores(
+      int rollSize, int replicasPerHost, int coreCount, boolean isExpected) {
+    assertThat(CastingWarmUp.isWorthwhile(rollSize, replicasPerHost, coreCount))
+        .isEqualTo(isExpected);
   }
 
   @Test

@@ -1,5 +1,9 @@
 package org.mixvote.trustee.duty;
 
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
 import java.util.function.BooleanSupplier;
 import org.mixvote.common.Hash;
 import org.mixvote.crypto.bayergroth.CascadeParameters;
@@ -9,13 +13,23 @@ import org.mixvote.crypto.bayergroth.Shuffler;
 import org.mixvote.crypto.bayergroth.StepProver;
 import org.mixvote.crypto.bayergroth.StepStatement;
 import org.mixvote.crypto.bayergroth.VerificationRun;
+import org.mixvote.crypto.decryption.AggregateDecryption;
+import org.mixvote.crypto.decryption.AggregateShare;
+import org.mixvote.crypto.decryption.AuthoredShare;
+import org.mixvote.crypto.decryption.ProvenShare;
 import org.mixvote.crypto.decryption.ThresholdDecryption;
 import org.mixvote.crypto.elgamal.CiphertextList;
+import org.mixvote.crypto.elgamal.ListHandle;
+import org.mixvote.crypto.elgamal.SegmentedList;
+import org.mixvote.crypto.records.DistinctPoints;
+import org.mixvote.crypto.records.IndexRange;
+import org.mixvote.crypto.records.RecordCodec;
 import org.mixvote.crypto.secret.SecretSeed;
 import org.mixvote.election.manifest.ShuffleScheme;
 import org.mixvote.election.verification.BlobRecords;
 import org.mixvote.math.Parallelism;
 import org.mixvote.math.Point;
+import org.mixvote.math.PointArray;
 import org.mixvote.math.Scalar;
 import org.mixvote.tlog.blob.Blob;
 
@@ -34,6 +48,9 @@ final class CountWarmUp {
   private static final int MINIMUM_VECTORIZED_ROLL_SIZE = 1 << 13;
 
   private static final int STEP_COUNT = 2;
+
+  /** Their Lagrange coefficients are fractions, like those of most real combinations. */
+  private static final List<Integer> MEMBER_INDEXES = List.of(0, 2);
 
   private CountWarmUp() {}
 
@@ -58,10 +75,13 @@ final class CountWarmUp {
         return;
       }
       Hash inputId = input.getReference().id();
-      CiphertextList list = CiphertextList.decode(BlobRecords.open(input));
+      ListHandle list = SegmentedList.decode(BlobRecords.open(input));
       StepProver prover =
           Shuffler.prepare(parameters, seed, author, inputId).prepareProver(Hash.generateNonce());
-      input = BlobRecords.toBlob(prover.shuffle(list).toRecords());
+      // A mixer reads an announced list as it arrives, and a logged one from the pipeline.
+      ListHandle source =
+          run.getStepCount() == 0 ? list : ListHandle.decodeOnDemand(BlobRecords.open(input));
+      input = BlobRecords.toBlob(prover.shuffle(source).toRecords());
       Hash outputId = input.getReference().id();
       Blob proof = BlobRecords.toBlob(prover.prove(outputId));
       StepStatement statement = new StepStatement(parameters, author, inputId, outputId);
@@ -70,8 +90,27 @@ final class CountWarmUp {
               DecodedProof.decode(statement, proof.getReference().id(), BlobRecords.open(proof)),
               list);
     }
-    CiphertextList output = CiphertextList.decode(BlobRecords.open(input));
+    ListHandle output = SegmentedList.decode(BlobRecords.open(input));
     run.close(output);
-    new ThresholdDecryption(output).createShare(author, secretKey);
+    decryptList(output, author, secretKey);
+  }
+
+  /** Each member of the committee has the whole key, which is the sharing of degree 0. */
+  private static void decryptList(ListHandle list, Hash author, Scalar secretKey) {
+    ThresholdDecryption decryption = new ThresholdDecryption(list.readAll());
+    ProvenShare share = decryption.createShare(author, secretKey);
+    Point key = Point.multiplyGenerator(secretKey);
+    List<AuthoredShare> committee =
+        MEMBER_INDEXES.stream().map(index -> new AuthoredShare(index, author, key, share)).toList();
+    List<PointArray> segments = new ArrayList<>();
+    decryption.combineShares(List.of(committee), segments::add);
+    PointArray plaintexts =
+        DistinctPoints.decodePoints(RecordCodec.encodePoints(PointArray.concatenate(segments)));
+    AggregateDecryption aggregate =
+        new AggregateDecryption(list, new IndexRange(0, list.size()), author);
+    AggregateShare aggregateShare = aggregate.createShare(author, secretKey);
+    aggregate.verifyShare(author, key, aggregateShare);
+    AggregateDecryption.verifyMaskSum(
+        aggregate.sumMasks(plaintexts), List.of(new TreeMap<>(Map.of(0, aggregateShare))));
   }
 }
