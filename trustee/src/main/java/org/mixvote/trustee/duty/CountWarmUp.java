@@ -21,9 +21,9 @@ import org.mixvote.crypto.decryption.ThresholdDecryption;
 import org.mixvote.crypto.elgamal.CiphertextList;
 import org.mixvote.crypto.elgamal.ListHandle;
 import org.mixvote.crypto.elgamal.SegmentedList;
-import org.mixvote.crypto.records.DistinctPoints;
 import org.mixvote.crypto.records.IndexRange;
 import org.mixvote.crypto.records.RecordCodec;
+import org.mixvote.crypto.records.RecordSource;
 import org.mixvote.crypto.secret.SecretSeed;
 import org.mixvote.election.manifest.ShuffleScheme;
 import org.mixvote.election.verification.BlobRecords;
@@ -97,20 +97,19 @@ final class CountWarmUp {
 
   /** Each member of the committee has the whole key, which is the sharing of degree 0. */
   private static void decryptList(ListHandle list, Hash author, Scalar secretKey) {
-    ThresholdDecryption decryption = new ThresholdDecryption(list.readAll());
+    ThresholdDecryption decryption = new ThresholdDecryption(list);
     ProvenShare share = decryption.createShare(author, secretKey);
     Point key = Point.multiplyGenerator(secretKey);
     List<AuthoredShare> committee =
         MEMBER_INDEXES.stream().map(index -> new AuthoredShare(index, author, key, share)).toList();
     List<PointArray> segments = new ArrayList<>();
     decryption.combineShares(List.of(committee), segments::add);
-    PointArray plaintexts =
-        DistinctPoints.decodePoints(RecordCodec.encodePoints(PointArray.concatenate(segments)));
+    RecordSource plaintexts = RecordCodec.encodePoints(PointArray.concatenate(segments));
     AggregateDecryption aggregate =
         new AggregateDecryption(list, new IndexRange(0, list.size()), author);
     AggregateShare aggregateShare = aggregate.createShare(author, secretKey);
     aggregate.verifyShare(author, key, aggregateShare);
     AggregateDecryption.verifyMaskSum(
-        aggregate.sumMasks(plaintexts), List.of(new TreeMap<>(Map.of(0, aggregateShare))));
+        aggregate.sumMasks(plaintexts, _ -> {}), List.of(new TreeMap<>(Map.of(0, aggregateShare))));
   }
 }
