@@ -13,6 +13,9 @@ exec_java() {
   *) [[ "$OSTYPE" != linux* ]] || options+=("@$project_root/scripts/linux.options") ;;
   esac
   case "$command_name" in replica | mixer) options+=("@$project_root/scripts/node.options") ;; esac
+  case "$command_name" in
+  audit | archive | export | participation) options+=("@$project_root/scripts/audit.options") ;;
+  esac
   [ "$command_name" != replica ] || options+=("@$project_root/scripts/replica.options")
   # The JVM decodes arguments, file names and the terminal by the locale, which is often ASCII on a server.
   [[ "$OSTYPE" != linux* ]] || export LC_ALL=C.UTF-8

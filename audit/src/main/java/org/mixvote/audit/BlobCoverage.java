@@ -9,6 +9,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.BiConsumer;
 import java.util.stream.IntStream;
+import org.mixvote.audit.source.BlobSequence;
+import org.mixvote.audit.source.BoardReader;
 import org.mixvote.tlog.blob.Blob;
 import org.mixvote.tlog.blob.BlobDescriptor;
 import org.mixvote.tlog.blob.BlobReader;
@@ -16,15 +18,17 @@ import org.mixvote.tlog.blob.BlobReference;
 
 /** Records which chunks have been read, so that an audit covers all of them in a single pass. */
 final class BlobCoverage implements BlobReader {
-  private final BlobReader source;
+  private final BoardReader source;
   private final ReadRetrier retrier;
   private final BiConsumer<Long, Long> progressListener;
   private final Map<BlobReference, BitSet> readChunks = new LinkedHashMap<>();
+  private volatile BlobReader activeReader;
   private long totalChunkCount;
   private long readChunkCount;
 
-  BlobCoverage(BlobReader source, ReadRetrier retrier, BiConsumer<Long, Long> progressListener) {
+  BlobCoverage(BoardReader source, ReadRetrier retrier, BiConsumer<Long, Long> progressListener) {
     this.source = source;
+    this.activeReader = source;
     this.retrier = retrier;
     this.progressListener = progressListener;
   }
@@ -37,7 +41,7 @@ final class BlobCoverage implements BlobReader {
 
   @Override
   public Blob openBlob(BlobReference reference) throws IOException {
-    Blob blob = retrier.retryRead(() -> source.openBlob(reference));
+    Blob blob = retrier.retryRead(() -> activeReader.openBlob(reference));
     return new Blob() {
       @Override
       public BlobDescriptor getDescriptor() {
@@ -51,6 +55,13 @@ final class BlobCoverage implements BlobReader {
         return chunk;
       }
     };
+  }
+
+  /** Prefetches {@code members} for the reads that precede the closing of the result. */
+  BlobSequence prefetchBlobs(List<BlobSequence.Member> members) throws IOException {
+    BlobSequence sequence = retrier.retryRead(() -> new BlobSequence(source, members));
+    activeReader = sequence;
+    return sequence;
   }
 
   /** Reads, and so checks, what no proof needed. */

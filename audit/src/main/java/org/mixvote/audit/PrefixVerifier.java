@@ -9,6 +9,7 @@ import java.util.function.BiConsumer;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.mixvote.audit.facts.FactsRecorder;
+import org.mixvote.audit.source.BlobSequence;
 import org.mixvote.audit.source.TiledLog;
 import org.mixvote.common.Hash;
 import org.mixvote.common.VerificationException;
@@ -124,11 +125,25 @@ final class PrefixVerifier {
     Set<BlobReference> resumedBlobs = listResumedBlobs(snapshot);
     blobs.addBlobs(snapshot.blobs().stream().filter(blob -> !resumedBlobs.contains(blob)).toList());
     int batchSize = stateFile.isPresent() ? TRUSTEES_PER_SAVED_BATCH : Integer.MAX_VALUE;
-    while (batches.verifyNextBatch(snapshot, batchSize)) {
+    while (verifyNextBatch(snapshot, batchSize)) {
       saveState(state.withProofs(batches.getValidEntryHashes()));
     }
     verifier.verifyVerdicts(snapshot);
     return snapshot;
+  }
+
+  private boolean verifyNextBatch(ElectionSnapshot snapshot, int batchSize) throws IOException {
+    List<BlobSequence.Member> members =
+        batches.listStreamedBlobs(snapshot, batchSize).stream()
+            .map(
+                blob ->
+                    blob.isCiphertextList()
+                        ? BlobSequence.Member.ofCiphertextList(blob.reference())
+                        : BlobSequence.Member.ofRecords(blob.reference()))
+            .toList();
+    try (var _ = blobs.prefetchBlobs(members)) {
+      return batches.verifyNextBatch(snapshot, batchSize);
+    }
   }
 
   TranscriptReport verifyResult(ElectionSnapshot snapshot) {

@@ -43,8 +43,10 @@ public abstract class BoardReader implements BlobReader {
   /** Waits for {@code call} on every copy, and throws unless it succeeds on at least one. */
   protected abstract <T> Responses<T> callAllCopies(CopyCall<T> call) throws IOException;
 
-  /** Returns a loader that may load some of the {@code itemCount} items before their request. */
-  protected abstract <T> ItemLoader<T> addReadAhead(int itemCount, ItemLoader<T> loader);
+  /**
+   * Returns a prefetcher of {@code itemCount} resources, each of about the size of a chunk or less.
+   */
+  protected abstract <T> Prefetcher<T> createPrefetcher(int itemCount, ItemLoader<T> loader);
 
   public final Manifest readManifest(Hash electionId) throws IOException {
     return readResource(

@@ -8,6 +8,7 @@ import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Function;
+import java.util.function.IntFunction;
 import org.mixvote.common.Hash;
 import org.mixvote.tlog.checkpoint.CertifiedCheckpoint;
 import org.mixvote.tlog.checkpoint.ForkException;
@@ -69,8 +70,7 @@ public final class TiledLog {
     if (cachedHashes != null) {
       return cachedHashes;
     }
-    Tile parent = Tile.of(tile.level() + 1, tile.index() / Tile.FULL_WIDTH, checkpoint.getSize());
-    Hash expectedRoot = readHashes(parent).get((int) (tile.index() % Tile.FULL_WIDTH));
+    Hash expectedRoot = readRoot(tile);
     List<Hash> hashes =
         source.readResource(
             tile.getHashPath(),
@@ -85,11 +85,13 @@ public final class TiledLog {
   /** Passes every bundle from {@code firstBundleIndex} on to {@code consumer}. */
   public void scanBundles(long firstBundleIndex, BundleConsumer consumer) throws IOException {
     long logSize = checkpoint.getSize();
-    int bundleCount = Math.toIntExact(Tile.countTiles(0, logSize));
-    ItemLoader<List<byte[]>> bundles =
-        source.addReadAhead(bundleCount, index -> readBundle(Tile.of(0, index, logSize)));
-    for (int index = Math.toIntExact(firstBundleIndex); index < bundleCount; index++) {
-      consumer.acceptBundle(Tile.of(0, index, logSize), bundles.loadItem(index));
+    int bundleCount = Math.toIntExact(Math.max(0, Tile.countTiles(0, logSize) - firstBundleIndex));
+    IntFunction<Tile> tiles = offset -> Tile.of(0, firstBundleIndex + offset, logSize);
+    try (Prefetcher<List<byte[]>> bundles =
+        source.createPrefetcher(bundleCount, offset -> readBundle(tiles.apply(offset)))) {
+      for (int offset = 0; offset < bundleCount; offset++) {
+        consumer.acceptBundle(tiles.apply(offset), bundles.loadItem(offset));
+      }
     }
   }
 
@@ -159,6 +161,10 @@ public final class TiledLog {
     if (retainedEntries != null) {
       return retainedEntries;
     }
+    // Only an archive must have every hash tile intact. Elsewhere they would double the requests.
+    if (tile.width() == Tile.FULL_WIDTH && source.getDirectory().isEmpty()) {
+      return readFullBundle(tile);
+    }
     List<Hash> leafHashes = readHashes(tile);
     return source.callCacheOrAnyCopy(
         copy ->
@@ -171,6 +177,28 @@ public final class TiledLog {
     List<byte[]> entries = readBundle(tile);
     retainedBundles.put(tile, entries);
     return entries;
+  }
+
+  /** Returns the root of a full {@code tile}, from the level above it. */
+  private Hash readRoot(Tile tile) throws IOException {
+    Tile parent = Tile.of(tile.level() + 1, tile.index() / Tile.FULL_WIDTH, checkpoint.getSize());
+    return readHashes(parent).get((int) (tile.index() % Tile.FULL_WIDTH));
+  }
+
+  private List<byte[]> readFullBundle(Tile tile) throws IOException {
+    Hash expectedRoot = readRoot(tile);
+    return source.readResource(
+        tile.getBundlePath(),
+        EntryBundle.getMaximumByteCount(tile.width()),
+        bytes -> {
+          List<byte[]> entries = tile.decodeBundle(bytes);
+          if (!MerkleHash.hashSubtree(MerkleHash.hashLeaves(entries)).equals(expectedRoot)) {
+            throw new IOException(
+                "the entries from log index %s on do not match their certified root"
+                    .formatted(tile.getStartIndex()));
+          }
+          return entries;
+        });
   }
 
   /** Authenticates as many entries as there are {@code leafHashes}. */

@@ -13,7 +13,6 @@ import org.mixvote.cli.ElectionIdOption;
 import org.mixvote.cli.ExitStatus;
 import org.mixvote.cli.OutputFiles;
 import org.mixvote.cli.OutputOptions;
-import org.mixvote.cli.UsageException;
 import org.mixvote.client.audit.Audit;
 import org.mixvote.client.audit.AuditListener;
 import org.mixvote.client.audit.AuditOptions;
@@ -54,8 +53,8 @@ public final class AuditCommand implements Callable<Integer> {
 
   @Override
   public Integer call() throws IOException {
-    if (isFollowing && board.isDirectory()) {
-      throw new UsageException("--follow needs the URL of a replica or mirror, not a directory");
+    if (isFollowing) {
+      board.requireUrl("--follow");
     }
     if (stateFile != null) {
       OutputFiles.requireOutsideArchive(stateFile);

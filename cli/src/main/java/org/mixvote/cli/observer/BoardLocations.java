@@ -48,10 +48,17 @@ public final class BoardLocations {
   @Nullable Path addressesFile;
 
   /** Returns whether every copy is local, so that the board cannot grow. */
-  public boolean isDirectory() {
+  private boolean isDirectory() {
     return addressesFile == null
         && !locations.isEmpty()
         && locations.stream().noneMatch(BoardLocations::isUrl);
+  }
+
+  void requireUrl(String optionName) {
+    if (isDirectory()) {
+      throw new UsageException(
+          optionName + " needs the URL of a replica or mirror, not a directory");
+    }
   }
 
   public <T> T callWithSource(SourceAction<T> action) throws IOException {

@@ -1,14 +1,15 @@
 package org.mixvote.client.archive;
 
-import static java.util.Objects.requireNonNull;
 import static org.mixvote.audit.archive.ArchiveInventory.hasContent;
 
 import java.io.IOException;
+import java.io.InterruptedIOException;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
+import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Optional;
@@ -16,6 +17,7 @@ import java.util.Set;
 import java.util.stream.Stream;
 import org.mixvote.audit.archive.ArchiveInventory;
 import org.mixvote.audit.archive.PartialTileFile;
+import org.mixvote.audit.source.BlobSequence;
 import org.mixvote.audit.source.LogSelection;
 import org.mixvote.audit.source.TiledLog;
 import org.mixvote.client.board.BoardSource;
@@ -33,6 +35,7 @@ import org.mixvote.tlog.BoardPaths;
 import org.mixvote.tlog.LogIdentity;
 import org.mixvote.tlog.blob.Blob;
 import org.mixvote.tlog.blob.BlobReference;
+import org.mixvote.tlog.blob.StoredBlob;
 import org.mixvote.tlog.checkpoint.CertifiedCheckpoint;
 import org.mixvote.tlog.entry.LogEntries;
 import org.mixvote.tlog.merkle.MerkleHash;
@@ -48,17 +51,40 @@ public final class ArchiveWriter {
 
     /** Reports a source or a larger checkpoint that the archive does not reflect. */
     default void reportWarning(String warning) {}
+
+    /** Reports that the directory has every file of a new checkpoint. */
+    default void reportCheckpoint(CertifiedCheckpoint checkpoint) {}
+  }
+
+  /** Does the waiting between the updates of a mirror. */
+  @FunctionalInterface
+  public interface Waiter {
+    /** Returns false if no further update must follow. */
+    boolean awaitUpdate() throws InterruptedIOException;
+  }
+
+  @FunctionalInterface
+  private interface WriterAction<T> {
+    T callWriter(ArchiveWriter writer) throws IOException;
   }
 
   private final BoardSource source;
   private final Path directory;
   private final ProgressListener listener;
-  private final Set<BlobReference> blobs = new LinkedHashSet<>();
+  private final Manifest manifest;
 
-  private ArchiveWriter(BoardSource source, Path directory, ProgressListener listener) {
+  /** The blobs of {@link #copiedCheckpoint}, which this writer has checked. */
+  private final Set<BlobReference> copiedBlobs = new LinkedHashSet<>();
+
+  private final Set<PartialTileFile> partialTiles = new LinkedHashSet<>();
+  private Optional<CertifiedCheckpoint> copiedCheckpoint = Optional.empty();
+
+  private ArchiveWriter(
+      BoardSource source, Path directory, ProgressListener listener, Manifest manifest) {
     this.source = source.withCache(directory);
     this.directory = directory;
     this.listener = listener;
+    this.manifest = manifest;
   }
 
   public static CertifiedCheckpoint writeArchive(
@@ -75,9 +101,31 @@ public final class ArchiveWriter {
   public static CertifiedCheckpoint writeArchive(
       BoardSource source, Hash electionId, Path directory, ProgressListener listener)
       throws IOException {
-    Manifest manifest = source.readManifest(electionId);
-    ArchiveWriter writer = new ArchiveWriter(source, directory, listener);
-    writer.claimDirectory(manifest);
+    return callWithWriter(
+        source, electionId, directory, listener, writer -> writer.verifyFiles(writer.copyLog()));
+  }
+
+  /**
+   * Like {@link #writeArchive}, and then adds what the board appends, for as long as {@code waiter}
+   * allows. The checkpoint file never names a file that is missing or incomplete. A failed update
+   * is reported as a warning and repeated, unless it finds a fork or a foreign file.
+   */
+  public static void followBoard(
+      BoardSource source, Hash electionId, Path directory, ProgressListener listener, Waiter waiter)
+      throws IOException {
+    callWithWriter(source, electionId, directory, listener, writer -> writer.followLog(waiter));
+  }
+
+  private static <T> T callWithWriter(
+      BoardSource source,
+      Hash electionId,
+      Path directory,
+      ProgressListener listener,
+      WriterAction<T> action)
+      throws IOException {
+    ArchiveWriter writer =
+        new ArchiveWriter(source, directory, listener, source.readManifest(electionId));
+    writer.claimDirectory();
     // Closing any other channel of the manifest would release the lock.
     try (FileChannel manifestChannel =
         FileChannel.open(directory.resolve(BoardPaths.MANIFEST), StandardOpenOption.WRITE)) {
@@ -85,7 +133,9 @@ public final class ArchiveWriter {
         throw new IOException("another run is writing the archive directory " + directory);
       }
       manifestChannel.force(true);
-      return writer.writeBoard(manifest);
+      DurableFiles.deleteTemporaryFiles(directory.resolve(BoardPaths.CHECKPOINT));
+      writer.partialTiles.addAll(writer.listPartialTiles());
+      return action.callWriter(writer);
     }
   }
 
@@ -93,7 +143,7 @@ public final class ArchiveWriter {
    * The manifest or the checkpoint marks the directory as this election's, whose files may be
    * replaced.
    */
-  private void claimDirectory(Manifest manifest) throws IOException {
+  private void claimDirectory() throws IOException {
     DurableFiles.createDirectories(directory);
     Path file = directory.resolve(BoardPaths.MANIFEST);
     DurableFiles.deleteTemporaryFiles(file);
@@ -102,7 +152,7 @@ public final class ArchiveWriter {
     }
     if (Directories.isEmptyDirectory(directory)) {
       DurableFiles.createFile(file, manifest.toBytes());
-    } else if (findEarlierCheckpoint(manifest.getLogIdentity()).isPresent()) {
+    } else if (findEarlierCheckpoint().isPresent()) {
       DurableFiles.writeFile(file, manifest.toBytes());
     } else {
       throw new IOException(
@@ -111,39 +161,69 @@ public final class ArchiveWriter {
     }
   }
 
-  private CertifiedCheckpoint writeBoard(Manifest manifest) throws IOException {
-    LogIdentity identity = manifest.getLogIdentity();
-    DurableFiles.deleteTemporaryFiles(directory.resolve(BoardPaths.CHECKPOINT));
-    LogSelection selection = source.selectLogWithBlobs(identity);
+  private Optional<CertifiedCheckpoint> followLog(Waiter waiter) throws IOException {
+    boolean hasVerifiedFiles = false;
+    do {
+      Optional<TiledLog> log = tryCopyLog();
+      if (log.isPresent() && !hasVerifiedFiles) {
+        verifyFiles(log.get());
+        hasVerifiedFiles = true;
+      }
+    } while (waiter.awaitUpdate());
+    return copiedCheckpoint;
+  }
+
+  private Optional<TiledLog> tryCopyLog() throws InterruptedIOException {
+    try {
+      return Optional.of(copyLog());
+    } catch (InterruptedIOException interruption) {
+      throw interruption;
+    } catch (IOException failure) {
+      listener.reportWarning("retrying the update: " + failure.getMessage());
+      return Optional.empty();
+    }
+  }
+
+  /** Brings the directory to the newest checkpoint. It may be repeated after a failure. */
+  private TiledLog copyLog() throws IOException {
+    LogSelection selection = source.selectLogWithBlobs(manifest.getLogIdentity());
     selection.warnings().forEach(listener::reportWarning);
     TiledLog log = selection.log();
     long logSize = log.getCheckpoint().getSize();
-    Optional<CertifiedCheckpoint> earlier = findEarlierCheckpoint(identity);
+    Optional<CertifiedCheckpoint> earlier =
+        copiedCheckpoint.isPresent() ? copiedCheckpoint : findEarlierCheckpoint();
     if (earlier.isPresent()) {
       // A conflicting or longer copy must not be overwritten: it may be the only evidence.
       log.requirePrefix(earlier.get());
     }
+    if (copiedCheckpoint.filter(copied -> copied.getSize() == logSize).isPresent()) {
+      return log;
+    }
     requireNoLaterBundle(logSize);
-    blobs.add(manifest.getRollReference());
-    writeTiles(log);
-    List<PartialTileFile> partialTiles = listPartialTiles();
-    for (PartialTileFile file : partialTiles) {
-      if (file.isRetainedAt(logSize)) {
-        writeFile(file.path(), file.computeContent(log));
+    try (ArchiveFiles files = new ArchiveFiles(directory)) {
+      Set<BlobReference> blobs = new LinkedHashSet<>(List.of(manifest.getRollReference()));
+      blobs.addAll(writeTiles(log, files));
+      blobs.removeAll(copiedBlobs);
+      writeBlobs(blobs, files);
+      files.syncFiles();
+      // This is the commit point: readers ask only for the files of the checkpoint that they have.
+      DurableFiles.writeFile(directory.resolve(BoardPaths.CHECKPOINT), formatNote(log));
+      copiedBlobs.addAll(blobs);
+      copiedCheckpoint = Optional.of(log.getCheckpoint());
+      for (PartialTileFile file : List.copyOf(partialTiles)) {
+        if (!file.isRetainedAt(logSize)) {
+          files.deleteFile(file.path());
+          partialTiles.remove(file);
+        }
       }
     }
-    writeBlobs();
-    DurableFiles.syncTree(directory.resolve("tile"));
-    DurableFiles.syncTree(directory.resolve(BoardPaths.BLOB_PREFIX));
-    DurableFiles.syncDirectory(directory);
-    CertifiedCheckpoint checkpoint = writeCheckpoint(identity, log.getCheckpoint());
-    for (PartialTileFile file : partialTiles) {
-      if (!file.isRetainedAt(logSize)) {
-        Files.delete(directory.resolve(file.path()));
-      }
-    }
-    ArchiveInventory.verifyFiles(directory, log, checkpoint.toNote(identity), blobs);
-    return checkpoint;
+    listener.reportCheckpoint(log.getCheckpoint());
+    return log;
+  }
+
+  private CertifiedCheckpoint verifyFiles(TiledLog log) throws IOException {
+    ArchiveInventory.verifyFiles(directory, log, formatNote(log), copiedBlobs);
+    return trimSignatures(log.getCheckpoint());
   }
 
   /** Without its checkpoint file, only its bundles show that the earlier copy is longer. */
@@ -157,29 +237,52 @@ public final class ArchiveWriter {
     }
   }
 
-  private void writeTiles(TiledLog log) throws IOException {
+  /** Writes the tiles that cover an entry that is not copied, and returns the entries' blobs. */
+  private List<BlobReference> writeTiles(TiledLog log, ArchiveFiles files) throws IOException {
     long logSize = log.getCheckpoint().getSize();
+    long copiedEntryCount = copiedCheckpoint.map(CertifiedCheckpoint::getSize).orElse(0L);
+    List<PartialTileFile> uncheckedTiles =
+        partialTiles.stream()
+            .filter(file -> !file.tile().isWithin(copiedEntryCount) && file.isRetainedAt(logSize))
+            .toList();
+    List<BlobReference> blobs = new ArrayList<>();
     log.scanBundles(
-        0,
+        copiedEntryCount / Tile.FULL_WIDTH,
         (tile, entries) -> {
-          writeBundle(tile, entries);
+          writeTile(files, tile, tile.getBundlePath(), EntryBundle.encodeEntries(entries));
+          writeTile(
+              files, tile, tile.getHashPath(), Tile.encodeHashes(MerkleHash.hashLeaves(entries)));
+          entries.forEach(entry -> blobs.addAll(listBlobs(entry)));
           listener.reportProgress("log", tile.getEndIndex(), logSize);
         });
     for (Tile tile : Tile.listTiles(logSize)) {
-      if (tile.level() > 0) {
-        writeFile(tile.getHashPath(), Tile.encodeHashes(log.readHashes(tile)));
+      if (tile.level() > 0 && !tile.isWithin(copiedEntryCount)) {
+        writeTile(files, tile, tile.getHashPath(), Tile.encodeHashes(log.readHashes(tile)));
       }
+    }
+    for (PartialTileFile file : uncheckedTiles) {
+      files.writeFile(file.path(), file.computeContent(log));
+    }
+    return blobs;
+  }
+
+  private void writeTile(ArchiveFiles files, Tile tile, String path, byte[] bytes)
+      throws IOException {
+    files.writeFile(path, bytes);
+    if (tile.width() < Tile.FULL_WIDTH) {
+      partialTiles.add(new PartialTileFile(tile, path));
     }
   }
 
-  private CertifiedCheckpoint writeCheckpoint(LogIdentity identity, CertifiedCheckpoint certified)
-      throws IOException {
-    // With exactly a quorum of signatures, removing any line invalidates the file.
-    CertifiedCheckpoint checkpoint =
-        new CertifiedCheckpoint(
-            certified.checkpoint(), certified.signatures().subList(0, identity.getQuorumSize()));
-    DurableFiles.writeFile(directory.resolve(BoardPaths.CHECKPOINT), checkpoint.toNote(identity));
-    return checkpoint;
+  private byte[] formatNote(TiledLog log) {
+    return trimSignatures(log.getCheckpoint()).toNote(manifest.getLogIdentity());
+  }
+
+  /** With exactly a quorum of signatures, removing any line invalidates the file. */
+  private CertifiedCheckpoint trimSignatures(CertifiedCheckpoint certified) {
+    return new CertifiedCheckpoint(
+        certified.checkpoint(),
+        certified.signatures().subList(0, manifest.getLogIdentity().getQuorumSize()));
   }
 
   private List<PartialTileFile> listPartialTiles() throws IOException {
@@ -188,8 +291,8 @@ public final class ArchiveWriter {
     }
   }
 
-  private Optional<CertifiedCheckpoint> findEarlierCheckpoint(LogIdentity identity)
-      throws IOException {
+  private Optional<CertifiedCheckpoint> findEarlierCheckpoint() throws IOException {
+    LogIdentity identity = manifest.getLogIdentity();
     try {
       CertifiedCheckpoint checkpoint =
           DocumentFiles.readDocument(
@@ -202,36 +305,28 @@ public final class ArchiveWriter {
     }
   }
 
-  private void writeBundle(Tile tile, List<byte[]> entries) throws IOException {
-    writeFile(tile.getBundlePath(), EntryBundle.encodeEntries(entries));
-    writeFile(tile.getHashPath(), Tile.encodeHashes(MerkleHash.hashLeaves(entries)));
-    for (byte[] entry : entries) {
-      if (LogEntries.getType(entry) >= LogEntries.FIRST_APPLICATION_TYPE
-          && !BallotEntry.isBallot(entry)
-          && ElectionEntry.fromEntry(entry) instanceof TrusteeEntry trusteeEntry) {
-        trusteeEntry.message().getBlobs().forEach(blob -> blobs.add(blob.reference()));
-      }
-    }
+  private static List<BlobReference> listBlobs(byte[] entry) {
+    return LogEntries.getType(entry) >= LogEntries.FIRST_APPLICATION_TYPE
+            && !BallotEntry.isBallot(entry)
+            && ElectionEntry.fromEntry(entry) instanceof TrusteeEntry trusteeEntry
+        ? trusteeEntry.message().getBlobs().stream().map(StoredBlob::reference).toList()
+        : List.of();
   }
 
-  private void writeBlobs() throws IOException {
+  private void writeBlobs(Set<BlobReference> blobs, ArchiveFiles files) throws IOException {
     long totalCount = blobs.stream().mapToLong(BlobReference::getChunkCount).sum();
     long completedCount = 0;
-    for (BlobReference reference : blobs) {
-      Blob blob = source.openBlob(reference);
-      writeFile(BoardPaths.getDescriptorPath(reference.id()), blob.getDescriptor().toBytes());
-      for (int index = 0; index < reference.getChunkCount(); index++) {
-        writeFile(BoardPaths.getChunkPath(reference.id(), index), blob.readChunk(index));
-        listener.reportProgress("blobs", ++completedCount, totalCount);
+    try (BlobSequence sequence =
+        new BlobSequence(source, blobs.stream().map(BlobSequence.Member::ofRecords).toList())) {
+      for (BlobReference reference : blobs) {
+        Blob blob = sequence.openBlob(reference);
+        files.writeFile(
+            BoardPaths.getDescriptorPath(reference.id()), blob.getDescriptor().toBytes());
+        for (int index = 0; index < reference.getChunkCount(); index++) {
+          files.writeFile(BoardPaths.getChunkPath(reference.id(), index), blob.readChunk(index));
+          listener.reportProgress("blobs", ++completedCount, totalCount);
+        }
       }
-    }
-  }
-
-  private void writeFile(String path, byte[] bytes) throws IOException {
-    Path file = directory.resolve(path).toAbsolutePath();
-    if (!hasContent(file, bytes)) {
-      Files.createDirectories(requireNonNull(file.getParent()));
-      Files.write(file, bytes);
     }
   }
 }

@@ -16,6 +16,7 @@ import org.mixvote.audit.source.BoardCopy;
 import org.mixvote.audit.source.BoardReader;
 import org.mixvote.audit.source.DirectoryCopy;
 import org.mixvote.audit.source.ItemLoader;
+import org.mixvote.audit.source.Prefetcher;
 import org.mixvote.common.ByteReader;
 import org.mixvote.common.Hash;
 import org.mixvote.tlog.BoardPaths;
@@ -33,7 +34,15 @@ import org.mixvote.transport.http.HttpStatusException;
  * Blocking and thread-safe.
  */
 public final class BoardSource extends BoardReader implements AutoCloseable {
-  private static final int READ_AHEAD_ITEM_COUNT = 16;
+  /**
+   * The chunks of two segments of a ciphertext list, or 138 MB, so that one segment arrives while
+   * the other is multiplied.
+   */
+  private static final int PREFETCHED_ITEM_COUNT = 256;
+
+  /** The concurrent reads from directories and node listeners. */
+  private static final int MAXIMUM_LOAD_COUNT = 16;
+
   private static final int MAXIMUM_OVERLOAD_ATTEMPT_COUNT = 30;
   private static final int MAXIMUM_NETWORK_ATTEMPT_COUNT = 2;
 
@@ -178,8 +187,9 @@ public final class BoardSource extends BoardReader implements AutoCloseable {
   }
 
   @Override
-  protected <T> ItemLoader<T> addReadAhead(int itemCount, ItemLoader<T> loader) {
-    return new ReadAhead<>(itemCount, READ_AHEAD_ITEM_COUNT, loader)::readItem;
+  protected <T> Prefetcher<T> createPrefetcher(int itemCount, ItemLoader<T> loader) {
+    int loadCount = retrier.isPresent() ? HttpCopy.PUBLIC_CONNECTION_COUNT : MAXIMUM_LOAD_COUNT;
+    return new BufferingPrefetcher<>(itemCount, PREFETCHED_ITEM_COUNT, loadCount, loader);
   }
 
   @Override

@@ -32,6 +32,12 @@ record HttpCopy(HttpEndpoint endpoint, TransferWindow uploadWindow, @Nullable Do
     implements BoardCopy {
   static final Duration REQUEST_TIMEOUT = Duration.ofSeconds(30);
 
+  /**
+   * At a round trip of 40 ms, these carry entry bundles about as fast as 8 cores verify them. A
+   * replica serves or queues this many downloads of one client.
+   */
+  static final int PUBLIC_CONNECTION_COUNT = 32;
+
   /** A node listener's transfer timeout. */
   static final Duration UPLOAD_TIMEOUT = Duration.ofSeconds(60);
 
@@ -46,7 +52,7 @@ record HttpCopy(HttpEndpoint endpoint, TransferWindow uploadWindow, @Nullable Do
     // Every file is authenticated by its content, so any redirect is followed.
     return urls.stream()
         .distinct()
-        .map(url -> HttpEndpoint.open(vertx, url))
+        .map(url -> HttpEndpoint.open(vertx, url, PUBLIC_CONNECTION_COUNT))
         .map(
             endpoint ->
                 new HttpCopy(

@@ -9,6 +9,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.Consumer;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.mixvote.common.Hash;
@@ -25,12 +26,16 @@ import org.mixvote.election.participant.TrusteeId;
 import org.mixvote.election.state.ElectionSnapshot;
 import org.mixvote.election.state.cascade.Cascade;
 import org.mixvote.election.state.cascade.Review;
+import org.mixvote.tlog.blob.BlobReference;
 
 /**
  * An audit's record of checked entries. It verifies accepted commitments and shuffles together,
  * which needs no verdict on each, and all others once by themselves. Not thread-safe.
  */
 public final class BatchChecker implements CascadeChecker {
+  /** A proof or a list that a batch reads once. */
+  public record StreamedBlob(BlobReference reference, boolean isCiphertextList) {}
+
   private final CascadeVerifier verifier;
   private final Set<Hash> validEntryHashes;
   private final Map<Hash, Optional<VerificationException>> commitmentDefects = new HashMap<>();
@@ -56,6 +61,31 @@ public final class BatchChecker implements CascadeChecker {
   }
 
   /**
+   * Returns the blobs in the order in which {@link #verifyNextBatch} reads them, if they are valid.
+   * A Terelius-Wikström batch does not stream, and so has none.
+   */
+  public List<StreamedBlob> listStreamedBlobs(ElectionSnapshot snapshot, int maximumTrusteeCount) {
+    if (!(verifier.getProofVerifier() instanceof BayerGrothVerifier)) {
+      return List.of();
+    }
+    List<StreamedBlob> blobs = new ArrayList<>();
+    Consumer<Hash> listAdder =
+        listHash ->
+            CascadeVerifier.findOutput(snapshot, listHash)
+                .ifPresent(output -> blobs.add(new StreamedBlob(output, true)));
+    for (List<Logged<ShuffleMessage>> run :
+        splitIntoRuns(
+            listUnverifiedShuffles(snapshot).stream().limit(maximumTrusteeCount).toList())) {
+      for (Logged<ShuffleMessage> shuffle : run) {
+        blobs.add(new StreamedBlob(shuffle.message().reply().reference(), false));
+        listAdder.accept(shuffle.message().inputHash());
+      }
+      listAdder.accept(run.getLast().message().getOutputHash());
+    }
+    return blobs;
+  }
+
+  /**
    * Verifies the accepted, unverified entries of at most {@code maximumTrusteeCount} trustees.
    *
    * @return false if there are none
@@ -63,8 +93,7 @@ public final class BatchChecker implements CascadeChecker {
    *     batch.disagreement} if the batch fails although each entry passes by itself
    */
   public boolean verifyNextBatch(ElectionSnapshot snapshot, int maximumTrusteeCount) {
-    List<Logged<ShuffleMessage>> newShuffles =
-        selectUnverified(snapshot.cascade().map(Cascade::getAcceptedShuffles).orElse(List.of()));
+    List<Logged<ShuffleMessage>> newShuffles = listUnverifiedShuffles(snapshot);
     List<Logged<CommitmentMessage>> batchCommitments =
         selectUnverified(snapshot.commitments().values()).stream()
             .filter(
@@ -154,26 +183,40 @@ public final class BatchChecker implements CascadeChecker {
     };
   }
 
-  /** Streams each list once, and ends a run wherever the next shuffle has another input. */
+  /** Streams each list once. */
   private List<Hash> verifyRuns(
       BayerGrothVerifier proofVerifier,
       ElectionSnapshot snapshot,
       List<Logged<ShuffleMessage>> shuffles) {
-    VerificationRun run = VerificationRun.startWithReproducibleWeights();
-    for (int index = 0; index < shuffles.size(); index++) {
-      Logged<ShuffleMessage> shuffle = shuffles.get(index);
-      run =
-          run.append(
-              proofVerifier.decodeProof(snapshot, shuffle),
-              getList(snapshot, shuffle.message().inputHash()));
-      Hash outputHash = shuffle.message().getOutputHash();
-      if (index + 1 == shuffles.size()
-          || !shuffles.get(index + 1).message().inputHash().equals(outputHash)) {
-        run.close(getList(snapshot, outputHash));
-        run = VerificationRun.startWithReproducibleWeights();
+    for (List<Logged<ShuffleMessage>> steps : splitIntoRuns(shuffles)) {
+      VerificationRun run = VerificationRun.startWithReproducibleWeights();
+      for (Logged<ShuffleMessage> shuffle : steps) {
+        run =
+            run.append(
+                proofVerifier.decodeProof(snapshot, shuffle),
+                getList(snapshot, shuffle.message().inputHash()));
       }
+      run.close(getList(snapshot, steps.getLast().message().getOutputHash()));
     }
     return shuffles.stream().map(Logged::entryHash).toList();
+  }
+
+  /** Ends a run wherever the next shuffle has another input. */
+  private static List<List<Logged<ShuffleMessage>>> splitIntoRuns(
+      List<Logged<ShuffleMessage>> shuffles) {
+    List<List<Logged<ShuffleMessage>>> runs = new ArrayList<>();
+    for (Logged<ShuffleMessage> shuffle : shuffles) {
+      Hash inputHash = shuffle.message().inputHash();
+      if (runs.isEmpty() || !runs.getLast().getLast().message().getOutputHash().equals(inputHash)) {
+        runs.add(new ArrayList<>());
+      }
+      runs.getLast().add(shuffle);
+    }
+    return runs;
+  }
+
+  private List<Logged<ShuffleMessage>> listUnverifiedShuffles(ElectionSnapshot snapshot) {
+    return selectUnverified(snapshot.cascade().map(Cascade::getAcceptedShuffles).orElse(List.of()));
   }
 
   private List<Hash> verifyCommittedBatch(

@@ -16,6 +16,7 @@ import org.mixvote.election.state.ElectionSnapshot;
 import org.mixvote.election.state.cascade.Cascade;
 import org.mixvote.election.state.cascade.Review;
 import org.mixvote.tlog.blob.BlobReader;
+import org.mixvote.tlog.blob.BlobReference;
 
 /**
  * Checks each commitment or shuffle by itself, with the manifest's proof. Thread-safe. Every call
@@ -95,15 +96,23 @@ public final class CascadeVerifier implements CascadeChecker {
     if (listHash.equals(cascade.getInput().getHash())) {
       return ListHandle.decodeOnDemand(cascade.getInput());
     }
+    return findOutput(snapshot, listHash)
+        .map(output -> ListHandle.decodeOnDemand(BlobRecords.open(blobs, output)))
+        .orElseThrow(() -> new IllegalArgumentException("the log names no list " + listHash));
+  }
+
+  /**
+   * Returns the blob of a list, or nothing for the cascade's input, which is read from the state.
+   */
+  static Optional<BlobReference> findOutput(ElectionSnapshot snapshot, Hash listHash) {
+    Cascade cascade = snapshot.cascade().orElseThrow();
     return Stream.concat(
             cascade.getShuffles().stream().map(Review::entry), cascade.getVoidedShuffles().stream())
-        .map(Logged::message)
-        .filter(message -> message.getOutputHash().equals(listHash))
-        .findFirst()
-        .map(
-            message ->
-                ListHandle.decodeOnDemand(BlobRecords.open(blobs, message.output().reference())))
-        .orElseThrow(() -> new IllegalArgumentException("the log names no list " + listHash));
+        .map(shuffle -> shuffle.message().output().reference())
+        .filter(
+            output ->
+                output.id().equals(listHash) && !listHash.equals(cascade.getInput().getHash()))
+        .findFirst();
   }
 
   /** Returns the statement and proofs of the author's Terelius-Wikström shuffle, unverified. */

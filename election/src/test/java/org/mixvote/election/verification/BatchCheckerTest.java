@@ -85,6 +85,29 @@ class BatchCheckerTest {
   }
 
   @ParameterizedTest
+  @ValueSource(ints = {1, 2, MIXER_COUNT})
+  void batchOpensItsBlobsInTheAnnouncedOrder(int batchSize) {
+    trustees.runHonestSteps(0, MIXER_COUNT);
+    ElectionSnapshot snapshot = driver.getSnapshot();
+    BatchChecker batches =
+        new BatchChecker(
+            new CascadeVerifier(MANIFEST, recordingReader),
+            List.of(listShuffles().get(2).entry().entryHash()));
+    List<BatchChecker.StreamedBlob> announcedBlobs = new ArrayList<>();
+
+    do {
+      announcedBlobs.addAll(batches.listStreamedBlobs(snapshot, batchSize));
+    } while (batches.verifyNextBatch(snapshot, batchSize));
+
+    assertThat(announcedBlobs)
+        .isNotEmpty()
+        .allMatch(
+            blob -> blob.isCiphertextList() == (blob.reference().recordSize() == Point.BYTE_COUNT))
+        .map(BatchChecker.StreamedBlob::reference)
+        .isEqualTo(openedBlobs);
+  }
+
+  @ParameterizedTest
   @ValueSource(ints = {1, 3})
   void falseShuffleOnEitherSideOfAVerifiedOneIsFound(int cheaterIndex) {
     trustees.runHonestSteps(0, cheaterIndex);

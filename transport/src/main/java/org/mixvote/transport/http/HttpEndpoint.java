@@ -126,11 +126,13 @@ public final class HttpEndpoint implements AutoCloseable {
    * body.
    */
   public static HttpEndpoint open(Vertx vertx, URI baseUrl) {
+    return open(vertx, baseUrl, DEFAULT_CONNECTION_COUNT);
+  }
+
+  /** Like {@link #open(Vertx, URI)}, with up to {@code connectionCount} connections. */
+  public static HttpEndpoint open(Vertx vertx, URI baseUrl, int connectionCount) {
     return open(
-        vertx,
-        baseUrl,
-        new HttpClientOptions().setDecompressionSupported(true),
-        DEFAULT_CONNECTION_COUNT);
+        vertx, baseUrl, new HttpClientOptions().setDecompressionSupported(true), connectionCount);
   }
 
   /** Opens a client with the protocol and TLS configuration in {@code options}. */
