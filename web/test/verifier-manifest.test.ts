@@ -143,7 +143,7 @@ test("the limit of the roll size and of the minimum ballot count is 2^26 from ve
   ] as const) {
     for (const [field, expectedError] of [
       [/("minimum_ballot_count":)\d+/, /manifest\.content: minimum_ballot_count/],
-      [/("size":)\d+(?=,"signatures")/, /manifest\.content: roll\.size/],
+      [/("size":)\d+(?=,"signatures")/, /manifest\.content: roll[. ]size/],
     ] as const) {
       const parseWithCount = (count: number) =>
         parseManifest(utf8ToBytes(text.replace(field, (_, key) => key + count)));

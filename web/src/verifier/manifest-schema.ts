@@ -211,7 +211,7 @@ export function parseManifest(bytes: Uint8Array): Manifest {
     "manifest.version",
     `version ${format_version} has no key presentation or explanation`,
   );
-  for (const [key, count] of Object.entries({ minimum_ballot_count, "roll.size": roll.size })) {
+  for (const [key, count] of Object.entries({ minimum_ballot_count, "roll size": roll.size })) {
     requireCheck(
       format_version >= 4 || count <= MAXIMUM_VOTER_COUNT_BEFORE_VERSION_4,
       "manifest.content",
