@@ -50,6 +50,24 @@ for (const [scalarKind, drawScalar] of Object.entries(DISTRIBUTIONS)) {
   }
 }
 
+test("sums scalars whose signed digits all carry, and more terms than one sum may hold", () => {
+  const point = multiplyGenerator(deriveScalar(0));
+  const sumCopies = (scalar: bigint, length: number) =>
+    encodePoint(sumTerms(Array.from({ length }, () => [scalar, point])));
+  const multiplyPoint = (scalar: bigint) =>
+    encodePoint(multiplyGenerator(scalar * deriveScalar(0)));
+  // The lengths select windows of 2, 3, 4 and 5 bits.
+  for (const length of [1, 32, 64, 128]) {
+    for (let bitCount = 1n; bitCount <= 20n; bitCount++) {
+      for (const scalar of [2n ** bitCount - 1n, 2n ** bitCount]) {
+        assert.deepEqual(sumCopies(scalar, length), multiplyPoint(scalar * BigInt(length)));
+      }
+    }
+    assert.deepEqual(sumCopies(-1n, length), multiplyPoint(BigInt(-length)));
+  }
+  assert.deepEqual(sumCopies(3n, 2 ** 16 + 1), multiplyPoint(3n * (2n ** 16n + 1n)));
+});
+
 test("two false equations do not cancel in a batch", () => {
   assert.equal(
     areSatisfied([
