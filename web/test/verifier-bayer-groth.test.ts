@@ -20,7 +20,7 @@ import {
 } from "../src/verifier/proofs/bayer-groth/dimensions";
 import { hashStatement, type Statement } from "../src/verifier/proofs/bayer-groth/transcript";
 import { CURRENT_THREAD_RUNNER } from "../src/verifier/threads/tasks";
-import { checkBayerGrothShuffle } from "../src/verifier/transcript/bayer-groth";
+import { prepareBayerGrothCheck } from "../src/verifier/transcript/bayer-groth";
 
 type Cascade = (typeof vectors.cascades)[number];
 type Blobs = Record<"input" | "output" | "proof", Uint8Array>;
@@ -50,7 +50,7 @@ function buildStatement(cascade: Cascade, { input, output }: Blobs, stepIndex = 
 }
 
 async function findFailedCheck(statement: Statement, blobs: Blobs, segmentLength = 4) {
-  const failure = await checkBayerGrothShuffle(
+  const finishCheck = await prepareBayerGrothCheck(
     { ...CURRENT_THREAD_RUNNER, segmentLength },
     {
       statement,
@@ -59,7 +59,7 @@ async function findFailedCheck(statement: Statement, blobs: Blobs, segmentLength
       proof: wrapRecords(blobs.proof, 32),
     },
   );
-  return failure?.check;
+  return (await finishCheck())?.check;
 }
 
 /**

@@ -8,6 +8,7 @@ import { computeBlobId, encodeDimensions } from "../src/verifier/board/blobs";
 import { readByteRange } from "../src/verifier/board/records";
 import { ByteStringSet } from "../src/verifier/byte-string-set";
 import { findRepeatedKeys } from "../src/verifier/facts/roll";
+import { mapConcurrently } from "../src/verifier/threads/pipeline";
 
 const RECORD_SIZE = 33;
 const CHUNK_RECORD_COUNT = 2 ** 14;
@@ -81,4 +82,19 @@ test("finds every roll index whose key repeats", () => {
     repeated_key_count: 5,
     first_repeated_indexes: [0, 1, 3, 5],
   });
+});
+
+test("a failed read follows the results of all earlier items, with any number of threads", async () => {
+  async function* readItems() {
+    yield* [1, 2, 3];
+    throw new Error("unreadable item");
+  }
+  for (const threadCount of [1, 2, 32]) {
+    const results: number[] = [];
+    await assert.rejects(async () => {
+      const pairs = mapConcurrently(readItems(), threadCount, async (item) => 10 * item);
+      for await (const [, result] of pairs) results.push(result);
+    }, /unreadable item/);
+    assert.deepEqual(results, [10, 20, 30]);
+  }
 });

@@ -7,6 +7,9 @@ export interface Failure {
   detail: string;
 }
 
+/** The rest of a proof's verification. It returns the check that the proof fails, if any. */
+export type ProofCheck = () => Promise<Failure | undefined>;
+
 /** A valid entry with false content. */
 export interface Misconduct extends Failure {
   author: Trustee;

@@ -1,7 +1,7 @@
 /** Verifies one Bayer-Groth proof, in tasks that each hold a small part of the proof and lists. */
 import { SCALAR_FIELD } from "../../protocol/group";
 import { readByteRange, type RecordList, splitCiphertexts, splitRange } from "../board/records";
-import { type Failure, findFailure } from "../failure";
+import { type Failure, findFailure, type ProofCheck } from "../failure";
 import type { BaseChecks } from "../proofs/bayer-groth/arguments";
 import { computeLayout } from "../proofs/bayer-groth/dimensions";
 import {
@@ -101,21 +101,20 @@ async function checkListSum(runner: TaskRunner, shuffle: ProvenShuffle, checks: 
   return findFailure(() => verifyListSum(segmentSums, checks.S));
 }
 
-/** Returns the check that the proof fails. A file that cannot be read throws, and is no verdict. */
-export async function checkBayerGrothShuffle(
+/** Runs the part of the proof that occupies one thread. A file that cannot be read throws. */
+export async function prepareBayerGrothCheck(
   runner: TaskRunner,
   shuffle: ProvenShuffle,
-): Promise<Failure | undefined> {
+): Promise<ProofCheck> {
   const { statement, proof } = shuffle;
   const { kFOffset, tailOffset } = computeLayout(statement.dimensions);
   const head = await readByteRange(proof, 0, kFOffset);
   const encodingFailure = await findInvalidResponse(runner, shuffle);
-  if (encodingFailure) return encodingFailure;
+  if (encodingFailure) return async () => encodingFailure;
   const tail = await readByteRange(proof, tailOffset, proof.recordCount * proof.recordSize);
   const result = await runner.runTask("shuffleArguments", { statement, head, tail });
-  if (result.failure) return result.failure;
-  return (
+  if (result.failure) return async () => result.failure;
+  return async () =>
     (await checkBaseOpening(runner, shuffle, result.value)) ??
-    checkListSum(runner, shuffle, result.value)
-  );
+    checkListSum(runner, shuffle, result.value);
 }

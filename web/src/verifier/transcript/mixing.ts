@@ -3,13 +3,13 @@ import { totalmem } from "node:os";
 import { hex } from "../../protocol/encoding";
 import { readAllRecords, type RecordList } from "../board/records";
 import { hasCommitments } from "../election";
-import { EntryError, type Failure, formatTrustees } from "../failure";
+import { EntryError, type Failure, formatTrustees, type ProofCheck } from "../failure";
 import { computeDimensions } from "../proofs/bayer-groth/dimensions";
 import type { Review } from "../state/review";
 import type { TrusteeEntry } from "../state/trustee-entry";
 import { mapConcurrently } from "../threads/pipeline";
 import { findInvalidPoint } from "../threads/segments";
-import { checkBayerGrothShuffle } from "./bayer-groth";
+import { prepareBayerGrothCheck } from "./bayer-groth";
 import { createMisconduct, type TranscriptContext } from "./context";
 
 const COMMITMENT_HEAP_BYTES_PER_VOTER = 8192;
@@ -25,17 +25,17 @@ export async function openList(
   return blob ? blobs.openBlob(blob) : state.inputList!;
 }
 
-async function checkShuffle(
+async function prepareShuffleCheck(
   context: TranscriptContext,
   entry: TrusteeEntry<"shuffle">,
-): Promise<Failure | undefined> {
+): Promise<ProofCheck> {
   const { blobs, runner, state } = context;
   const { author, inputHash } = entry;
   const { id: electionId, rules } = state.election;
   const electionKey = state.electionKey!;
   const input = await openList(context, inputHash);
   if (rules.shuffle.proof === "bayer-groth") {
-    return checkBayerGrothShuffle(runner, {
+    return prepareBayerGrothCheck(runner, {
       statement: {
         electionId,
         electionKey,
@@ -49,31 +49,33 @@ async function checkShuffle(
       proof: await blobs.openBlob(entry.proofBlob),
     });
   }
-  return runner.runTask("shuffle", {
-    electionId,
-    electionKey,
-    commitment: await blobs.readBlob(state.cascade.commitments.get(author)!.entry.commitment),
-    keepList: await blobs.readBlob(state.cascade.readyEntries.get(author)!.keepList!),
-    inputList: await readAllRecords(input),
-    outputList: await blobs.readBlob(entry.output),
-    reply: await blobs.readBlob(entry.proofBlob),
-    proof: entry.inlineProof!,
-  });
+  return async () =>
+    runner.runTask("shuffle", {
+      electionId,
+      electionKey,
+      commitment: await blobs.readBlob(state.cascade.commitments.get(author)!.entry.commitment),
+      keepList: await blobs.readBlob(state.cascade.readyEntries.get(author)!.keepList!),
+      inputList: await readAllRecords(input),
+      outputList: await blobs.readBlob(entry.output),
+      reply: await blobs.readBlob(entry.proofBlob),
+      proof: entry.inlineProof!,
+    });
 }
 
-async function checkProof(
+async function prepareProofCheck(
   context: TranscriptContext,
   entry: TrusteeEntry<"commitment" | "shuffle">,
-): Promise<Failure | undefined> {
-  if (entry.type === "shuffle") return checkShuffle(context, entry);
+): Promise<ProofCheck> {
+  if (entry.type === "shuffle") return prepareShuffleCheck(context, entry);
   const { blobs, runner, state } = context;
-  return runner.runTask("commitment", {
-    electionId: state.election.id,
-    authorHash: entry.author.authorHash,
-    commitment: await blobs.readBlob(entry.commitment),
-    proofRecords: await blobs.readBlob(entry.proofRecords),
-    proof: entry.proof,
-  });
+  return async () =>
+    runner.runTask("commitment", {
+      electionId: state.election.id,
+      authorHash: entry.author.authorHash,
+      commitment: await blobs.readBlob(entry.commitment),
+      proofRecords: await blobs.readBlob(entry.proofRecords),
+      proof: entry.proof,
+    });
 }
 
 /** Returns how many proofs occupy all threads. More of them would only hold more memory. */
@@ -128,7 +130,8 @@ async function checkUndecidedShuffle(
   review: Review<"shuffle">,
 ): Promise<void> {
   const { entry } = review;
-  const failure = await checkShuffle(context, entry);
+  const finishCheck = await prepareShuffleCheck(context, entry);
+  const failure = await finishCheck();
   const inputList = failure && (await openList(context, entry.inputHash));
   const isInputInvalid =
     inputList &&
@@ -150,11 +153,14 @@ export async function verifyMixing(context: TranscriptContext): Promise<number> 
     ...voidedReviews,
     ...[...shuffles.values()].filter(({ decision }) => decision === "undecided"),
   ];
-  const results = mapConcurrently(reviews, getProofConcurrency(context), ({ entry }) =>
-    checkProof(context, entry),
+  // The serial start of the next proofs overlaps the parallel rest of the current ones.
+  const concurrency = getProofConcurrency(context);
+  const checks = mapConcurrently(reviews, concurrency, ({ entry }) =>
+    prepareProofCheck(context, entry),
   );
+  const results = mapConcurrently(checks, concurrency, ([, finishCheck]) => finishCheck());
   let doneCount = 0;
-  for await (const [review, failure] of results) {
+  for await (const [[review], failure] of results) {
     compareVerdicts(context, review, failure);
     context.reportProgress("commitments and shuffles", ++doneCount, reviews.length);
   }
