@@ -157,6 +157,9 @@ final class AddressLayout {
 
   /** "19341 Exton Road" is a street, although it has the postal code and the city. */
   private boolean hasLocalityLine(String code, String city) {
+    if (lines.stream().noneMatch(line -> containsWords(line, code))) {
+      return false;
+    }
     String streetLine =
         lines.stream()
             .filter(line -> !AddressSupplements.isSupplement(line))

@@ -17,6 +17,7 @@ final class AddressParts {
   private final CsvReader.Row row;
   private final boolean isMailing;
   private final Map<VoterField, String> placeholders = new EnumMap<>(VoterField.class);
+  private final Map<VoterField, List<String>> valuesByField = new EnumMap<>(VoterField.class);
   private final List<String> lines = new ArrayList<>();
   private final String street;
 
@@ -158,6 +159,10 @@ final class AddressParts {
   }
 
   private List<String> readValues(VoterField field) {
+    return valuesByField.computeIfAbsent(field, this::parseValues);
+  }
+
+  private List<String> parseValues(VoterField field) {
     FieldName name = getName(field);
     boolean isLabel = field == VoterField.HOUSE_NUMBER || field == VoterField.POSTAL_CODE;
     List<String> values = new ArrayList<>();

@@ -73,10 +73,7 @@ public final class DamagedText {
 
   /** Returns the index of a character that shows a wrong encoding, as in "MÃ¼ller", or -1. */
   static int findMisdecodedIndex(String text) {
-    if (text.chars()
-        .allMatch(
-            character ->
-                character >= ' ' && character <= '~' && character != '?' && character != '&')) {
+    if (isPlainText(text)) {
       return -1;
     }
     Matcher damage = OTHER_DAMAGE.matcher(text);
@@ -90,6 +87,24 @@ public final class DamagedText {
       }
     }
     return -1;
+  }
+
+  /** Tests for printable ASCII with single other letters, in which no pattern can match. */
+  private static boolean isPlainText(String text) {
+    for (int index = 0; index < text.length(); index++) {
+      char character = text.charAt(index);
+      boolean isPlain =
+          character <= '~'
+              ? character >= ' ' && character != '?' && character != '&'
+              : Character.isLetter(character)
+                  && character != 'Ã'
+                  && character != 'Ă'
+                  && (index == 0 || text.charAt(index - 1) <= '~');
+      if (!isPlain) {
+        return false;
+      }
+    }
+    return true;
   }
 
   private static boolean isMisdecodedUtf8(String run) {
