@@ -15,6 +15,7 @@ import org.mixvote.administration.voters.AssignmentKey;
 import org.mixvote.administration.voters.ListOptions;
 import org.mixvote.administration.voters.VoterList;
 import org.mixvote.common.Hash;
+import org.mixvote.common.ProgressListener;
 import org.mixvote.election.manifest.LocalizedText;
 import org.mixvote.election.manifest.Manifest;
 import org.mixvote.election.manifest.Roll;
@@ -112,7 +113,7 @@ public final class TestSetup {
         directory.resolve("report-" + name),
         _ -> {});
     RegistrarDirectory registrar = new RegistrarDirectory(data, key);
-    RollSigning.writeRollPart(registrar, directory.resolve("part-" + name));
+    RollSigning.writeRollPart(registrar, directory.resolve("part-" + name), ProgressListener.NONE);
     return registrar;
   }
 
@@ -122,7 +123,8 @@ public final class TestSetup {
         signer,
         List.of(directory.resolve("part-" + ownName), directory.resolve("part-" + otherName)),
         directory.resolve("roll-" + ownName),
-        directory.resolve("signature-" + ownName));
+        directory.resolve("signature-" + ownName),
+        ProgressListener.NONE);
   }
 
   public RegistrarDirectory getRegistrar(int index) {

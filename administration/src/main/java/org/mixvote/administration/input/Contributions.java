@@ -1,6 +1,9 @@
 package org.mixvote.administration.input;
 
 import java.io.IOException;
+import java.io.InputStream;
+import java.nio.file.FileSystemException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.List;
@@ -10,12 +13,12 @@ import java.util.TreeMap;
 import java.util.function.Function;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import org.apache.commons.io.function.IOFunction;
 import org.mixvote.common.ByteReader;
 import org.mixvote.common.Hash;
 import org.mixvote.common.MalformedDataException;
 import org.mixvote.common.VerificationException;
 import org.mixvote.election.json.Constraints;
-import org.mixvote.election.json.DocumentFiles;
 import org.mixvote.election.participant.Identity;
 
 /** Collects at most one file from each member of a role, and names those who are missing. */
@@ -53,10 +56,27 @@ public final class Contributions<T> {
   public void readFile(
       Path file, int maximumByteCount, Function<byte[], Map.Entry<Integer, T>> decoder)
       throws IOException {
+    streamFile(
+        file,
+        input -> {
+          byte[] bytes = input.readNBytes(maximumByteCount + 1);
+          if (bytes.length > maximumByteCount) {
+            throw new MalformedDataException("larger than " + maximumByteCount + " bytes");
+          }
+          return decoder.apply(bytes);
+        });
+  }
+
+  /** Like {@link #readFile}, for a file that may not fit in an array. */
+  public void streamFile(Path file, IOFunction<InputStream, Map.Entry<Integer, T>> decoder)
+      throws IOException {
+    if (Files.isDirectory(file)) {
+      throw new FileSystemException(file.toString(), null, "is a directory, expected a file");
+    }
     Map.Entry<Integer, T> entry;
-    try {
-      entry = DocumentFiles.readDocument(file, maximumByteCount, decoder);
-    } catch (VerificationException exception) {
+    try (InputStream input = Files.newInputStream(file)) {
+      entry = decoder.apply(input);
+    } catch (MalformedDataException | VerificationException exception) {
       throw new MalformedDataException(file + ": " + exception.getMessage(), exception);
     }
     if (contents.put(entry.getKey(), entry.getValue()) != null) {

@@ -14,9 +14,12 @@ import java.nio.charset.Charset;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Map;
+import java.util.concurrent.atomic.AtomicLong;
 import org.apache.commons.io.ByteOrderMark;
 import org.apache.commons.io.input.BOMInputStream;
+import org.apache.commons.io.input.BoundedInputStream;
 import org.mixvote.common.MalformedDataException;
+import org.mixvote.common.ProgressListener;
 
 /** Reads users' text files: UTF-8, or the encoding that a byte-order mark declares. */
 public final class TextFiles {
@@ -43,7 +46,7 @@ public final class TextFiles {
   /** Parses {@code file}, and prefixes its path to every {@link MalformedDataException}. */
   public static <T> T parseFile(Path file, long maximumByteCount, Parser<T> parser)
       throws IOException {
-    return parseFile(file, maximumByteCount, UTF_8, "", parser);
+    return parseFile(file, maximumByteCount, UTF_8, "", ProgressListener.NONE, parser);
   }
 
   /**
@@ -52,7 +55,12 @@ public final class TextFiles {
    * @param encodingAdvice ends the message for undecodable bytes
    */
   public static <T> T parseFile(
-      Path file, long maximumByteCount, Charset encoding, String encodingAdvice, Parser<T> parser)
+      Path file,
+      long maximumByteCount,
+      Charset encoding,
+      String encodingAdvice,
+      ProgressListener progress,
+      Parser<T> parser)
       throws IOException {
     long byteCount = Files.size(file);
     if (Files.isDirectory(file)) {
@@ -62,7 +70,17 @@ public final class TextFiles {
       throw new MalformedDataException(
           "%s: has %s bytes, the limit is %s".formatted(file, byteCount, maximumByteCount));
     }
-    try (InputStream bytes = new BufferedInputStream(Files.newInputStream(file))) {
+    AtomicLong readCount = new AtomicLong();
+    try (InputStream fileInput = Files.newInputStream(file)) {
+      InputStream bytes =
+          new BufferedInputStream(
+              BoundedInputStream.builder()
+                  .setInputStream(fileInput)
+                  .setAfterRead(
+                      count ->
+                          progress.reportCount(
+                              "reading bytes", readCount.addAndGet(Math.max(count, 0)), byteCount))
+                  .get());
       requirePlainText(bytes);
       BOMInputStream input =
           BOMInputStream.builder()

@@ -29,6 +29,7 @@ import org.mixvote.common.ByteWriter;
 import org.mixvote.common.DurableFiles;
 import org.mixvote.common.Hash;
 import org.mixvote.common.MalformedDataException;
+import org.mixvote.common.ProgressListener;
 
 /**
  * The file that states for each register id whether it has an online ballot. It is a function of
@@ -38,18 +39,28 @@ import org.mixvote.common.MalformedDataException;
 final class ParticipationList {
   private static final String LABEL = "mixvote/v1/participation,";
   private static final String HEADER = "register_id,online_ballot";
+  private static final int PROGRESS_INTERVAL = 1 << 16;
 
   private ParticipationList() {}
 
   /** Creates the owner-only {@code file}, and returns its hash. */
-  static Hash writeFile(Path file, Hash electionId, VoterStore voters, BitSet ballotIndexes)
+  static Hash writeFile(
+      Path file,
+      Hash electionId,
+      VoterStore voters,
+      BitSet ballotIndexes,
+      ProgressListener progress)
       throws IOException {
     MessageDigest digest = Hash.createDigest();
     try (ExternalSorter sorter =
-        new ExternalSorter(Objects.requireNonNull(file.toAbsolutePath().getParent()))) {
+        new ExternalSorter(
+            Objects.requireNonNull(file.toAbsolutePath().getParent()), "writing ids", progress)) {
       voters.readVoters(
           _ -> true,
           entry -> {
+            if (entry.rollIndex() % PROGRESS_INTERVAL == 0) {
+              progress.reportCount("sorting ids", entry.rollIndex(), voters.rollSize());
+            }
             RegisterId id = RegisterId.of(entry.voter().id());
             sorter.addRecord(
                 new ByteWriter()

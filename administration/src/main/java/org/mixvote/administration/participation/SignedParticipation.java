@@ -15,6 +15,7 @@ import org.mixvote.common.ByteReader;
 import org.mixvote.common.ByteWriter;
 import org.mixvote.common.DurableFiles;
 import org.mixvote.common.Hash;
+import org.mixvote.common.ProgressListener;
 import org.mixvote.common.VerificationException;
 import org.mixvote.election.manifest.Manifest;
 import org.mixvote.tlog.key.Signature;
@@ -45,12 +46,14 @@ public final class SignedParticipation {
       Manifest manifest,
       BitSet ballotIndexes,
       Path listFile,
-      Path signatureFile)
+      Path signatureFile,
+      ProgressListener progress)
       throws IOException {
     directory.requireManifest(manifest);
     Hash electionId = manifest.getElectionId();
     Hash listHash =
-        ParticipationList.writeFile(listFile, electionId, directory.getVoters(), ballotIndexes);
+        ParticipationList.writeFile(
+            listFile, electionId, directory.getVoters(), ballotIndexes, progress);
     ByteWriter writer = encodeStatement(electionId, directory.getRegistrar().getIndex(), listHash);
     directory.getKey().getSigningKey().sign(writer.toBytes()).encode(writer);
     try {

@@ -2,8 +2,8 @@ package org.mixvote.administration.registrar;
 
 import java.util.List;
 import org.mixvote.administration.draft.ElectionDraft;
-import org.mixvote.common.ByteWriter;
 import org.mixvote.common.Hash;
+import org.mixvote.common.ProgressListener;
 import org.mixvote.common.VerificationException;
 import org.mixvote.crypto.credential.RollPart;
 import org.mixvote.crypto.credential.VoterCode;
@@ -16,6 +16,7 @@ import org.mixvote.election.manifest.Roll;
 import org.mixvote.election.manifest.RollSignatures;
 import org.mixvote.election.participant.KeyFile;
 import org.mixvote.math.Point;
+import org.mixvote.tlog.blob.BlobDescriptor;
 import org.mixvote.tlog.key.Signature;
 
 /** One registrar's codes, which follow from its key, the draft and the assignment of voters. */
@@ -77,12 +78,20 @@ public final class Registrar {
   }
 
   /** Returns the public keys of this registrar's codes, with their proof of possession. */
+  public RollPart createRollPart(ProgressListener progress) {
+    return RollPart.create(draft.nonce(), index, draft.rollSize(), this::deriveCode, progress);
+  }
+
   public RollPart createRollPart() {
-    return RollPart.create(draft.nonce(), index, draft.rollSize(), this::deriveCode);
+    return createRollPart(ProgressListener.NONE);
+  }
+
+  public SignedRoll signRoll(List<RollPart> parts) {
+    return signRoll(parts, ProgressListener.NONE);
   }
 
   /** Checks every registrar's part, given in index order, and signs their sum. */
-  public SignedRoll signRoll(List<RollPart> parts) {
+  public SignedRoll signRoll(List<RollPart> parts, ProgressListener progress) {
     int registrarCount = draft.participants().registrars().size();
     if (parts.size() != registrarCount) {
       throw new VerificationException(
@@ -90,17 +99,15 @@ public final class Registrar {
           "got %s roll parts, expected %s".formatted(parts.size(), registrarCount));
     }
     // Whoever substituted a valid part of their own could vote without this registrar's codes.
-    if (!hashPart(parts.get(index)).equals(hashPart(createRollPart()))) {
+    RollPart ownPart = parts.get(index);
+    if (ownPart.getSize() != draft.rollSize()
+        || !ownPart.isCreatedFrom(draft.nonce(), index, this::deriveCode, progress)) {
       throw new VerificationException(
           "roll.own_part", "the part of registrar " + index + " is not the one that it issued");
     }
-    Roll roll = Roll.of(RollPart.combine(draft.nonce(), parts));
+    int keysPerChunk = BlobDescriptor.getRecordsPerChunk(Point.BYTE_COUNT);
+    List<byte[]> chunks = RollPart.combine(draft.nonce(), parts, keysPerChunk, progress);
+    Roll roll = Roll.generate(draft.rollSize(), (from, _) -> chunks.get(from / keysPerChunk));
     return new SignedRoll(roll, RollSignatures.sign(draft.nonce(), roll.getReference(), key));
-  }
-
-  private static Hash hashPart(RollPart part) {
-    ByteWriter writer = new ByteWriter();
-    part.encode(writer);
-    return writer.toHash();
   }
 }

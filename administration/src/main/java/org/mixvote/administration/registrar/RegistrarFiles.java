@@ -1,81 +1,94 @@
 package org.mixvote.administration.registrar;
 
 import java.io.IOException;
+import java.io.InputStream;
+import java.io.OutputStream;
+import java.nio.file.Files;
 import java.nio.file.Path;
+import java.security.DigestInputStream;
+import java.security.DigestOutputStream;
+import java.security.MessageDigest;
 import java.util.List;
 import java.util.Map;
-import java.util.function.Consumer;
-import java.util.function.Function;
 import org.mixvote.administration.draft.DraftFile;
 import org.mixvote.administration.input.Contributions;
-import org.mixvote.administration.voters.Assignment;
 import org.mixvote.common.ByteReader;
 import org.mixvote.common.ByteWriter;
 import org.mixvote.common.DurableFiles;
 import org.mixvote.common.Hash;
+import org.mixvote.common.MalformedDataException;
 import org.mixvote.election.participant.KeyFile;
-import org.mixvote.math.Point;
 import org.mixvote.tlog.key.Signature;
 
 /**
  * A kind of public file that each registrar contributes: a versioned label, the draft file's hash,
  * the registrar's index and signature, and the content. So the files can be given in any order.
  */
-record RegistrarFiles(String kind, int maximumByteCountPerVoter) {
-  static final RegistrarFiles ROLL_PARTS =
-      new RegistrarFiles("roll-part", Point.BYTE_COUNT + Assignment.TAG_BYTE_COUNT);
-  static final RegistrarFiles SIGNATURES = new RegistrarFiles("signature", 0);
+record RegistrarFiles(String kind) {
+  static final RegistrarFiles ROLL_PARTS = new RegistrarFiles("roll-part");
+  static final RegistrarFiles SIGNATURES = new RegistrarFiles("signature");
 
-  private static final int MAXIMUM_OVERHEAD_BYTE_COUNT = 4096;
+  /** Reads content whose signature is verified afterwards. */
+  @FunctionalInterface
+  interface ContentReader<T> {
+    /** Consumes {@code content}, which starts at {@code offset} in {@code file}. */
+    T readContent(Path file, long offset, InputStream content) throws IOException;
+  }
 
-  void writeFile(Path file, DraftFile draft, KeyFile key, Consumer<ByteWriter> encoder)
+  /** Produces {@code content} twice: for the signature, and for the file. */
+  void writeFile(Path file, DraftFile draft, KeyFile key, DurableFiles.Content content)
       throws IOException {
-    ByteWriter contentWriter = new ByteWriter();
-    encoder.accept(contentWriter);
-    byte[] content = contentWriter.toBytes();
+    MessageDigest digest = Hash.createDigest();
+    content.writeTo(new DigestOutputStream(OutputStream.nullOutputStream(), digest));
     ByteWriter header =
         startFile()
             .writeHash(draft.computeHash())
             .writeUint16(draft.election().requireRegistrarIndex(key));
-    key.getSigningKey().sign(buildSignedMessage(draft, content)).encode(header);
+    key.getSigningKey().sign(buildSignedMessage(draft, digest)).encode(header);
     DurableFiles.createFile(
         file,
         output -> {
           output.write(header.toBytes());
-          output.write(content);
+          content.writeTo(output);
         });
   }
 
   /** Reads exactly one file of each registrar, and returns the contents in index order. */
-  <T> List<T> readFiles(List<Path> files, DraftFile draft, Function<ByteReader, T> decoder)
+  <T> List<T> readFiles(
+      List<Path> files, DraftFile draft, long contentByteCount, ContentReader<T> contentReader)
       throws IOException {
-    int maximumByteCount =
-        draft.election().rollSize() * maximumByteCountPerVoter + MAXIMUM_OVERHEAD_BYTE_COUNT;
     Contributions<T> contributions =
         new Contributions<>(kind, draft.election().participants().registrars());
+    byte[] label = startFile().toBytes();
+    int headerByteCount = label.length + Hash.BYTE_COUNT + Short.BYTES + Signature.BYTE_COUNT;
     for (Path file : files) {
-      contributions.readFile(
+      contributions.streamFile(
           file,
-          maximumByteCount,
-          bytes -> {
-            ByteReader reader = new ByteReader(bytes);
-            int index =
-                contributions.readHeader(
-                    reader, startFile().toBytes(), draft.computeHash(), "draft");
-            Signature signature = Signature.decode(reader);
-            byte[] content = reader.readBytes(reader.getRemainingByteCount());
+          input -> {
+            ByteReader header = new ByteReader(input.readNBytes(headerByteCount));
+            int index = contributions.readHeader(header, label, draft.computeHash(), "draft");
+            Signature signature = Signature.decode(header);
+            if (Files.size(file) != headerByteCount + contentByteCount) {
+              throw new MalformedDataException(
+                  "has %s bytes, expected %s; copy it again"
+                      .formatted(Files.size(file), headerByteCount + contentByteCount));
+            }
+            MessageDigest digest = Hash.createDigest();
+            T content =
+                contentReader.readContent(
+                    file, headerByteCount, new DigestInputStream(input, digest));
             contributions
                 .getSigner(index)
                 .signingKey()
-                .verify("registrar_file.signature", buildSignedMessage(draft, content), signature);
-            return Map.entry(index, ByteReader.decodeFully(content, decoder));
+                .verify("registrar_file.signature", buildSignedMessage(draft, digest), signature);
+            return Map.entry(index, content);
           });
     }
     return contributions.requireAll();
   }
 
-  private byte[] buildSignedMessage(DraftFile draft, byte[] content) {
-    return startFile().writeHash(draft.computeHash()).writeHash(Hash.compute(content)).toBytes();
+  private byte[] buildSignedMessage(DraftFile draft, MessageDigest contentDigest) {
+    return startFile().writeHash(draft.computeHash()).writeBytes(contentDigest.digest()).toBytes();
   }
 
   private ByteWriter startFile() {

@@ -9,7 +9,9 @@ import java.util.Set;
 import java.util.stream.Collectors;
 import org.mixvote.administration.draft.DraftFile;
 import org.mixvote.administration.voters.Assignment;
+import org.mixvote.common.ByteReader;
 import org.mixvote.common.Hash;
+import org.mixvote.common.ProgressListener;
 import org.mixvote.common.VerificationException;
 import org.mixvote.crypto.credential.RollPart;
 import org.mixvote.election.manifest.Manifest;
@@ -21,46 +23,40 @@ import org.mixvote.tlog.key.Signature;
 public final class RollSigning {
   private static final int EXAMPLE_COUNT = 5;
 
-  private record Contribution(Assignment assignment, RollPart part) {}
-
   private RollSigning() {}
 
   /** Writes the registrar's public keys and its assignment's tags, for the other registrars. */
-  public static void writeRollPart(RegistrarDirectory directory, Path partFile) throws IOException {
-    RollPart part = directory.getRegistrar().createRollPart();
-    RegistrarFiles.ROLL_PARTS.writeFile(
-        partFile,
-        directory.getDraft(),
-        directory.getKey(),
-        writer -> {
-          directory.getAssignment().encode(writer);
-          part.encode(writer);
-        });
+  public static void writeRollPart(
+      RegistrarDirectory directory, Path partFile, ProgressListener progress) throws IOException {
+    new RollPartFile(directory.getAssignment(), directory.getRegistrar().createRollPart(progress))
+        .writeFile(partFile, directory.getDraft(), directory.getKey());
   }
 
   /** Checks all parts and assignments, writes the roll and the signature, and returns its hash. */
   public static Hash signRoll(
-      RegistrarDirectory directory, List<Path> partFiles, Path rollFile, Path signatureFile)
+      RegistrarDirectory directory,
+      List<Path> partFiles,
+      Path rollFile,
+      Path signatureFile,
+      ProgressListener progress)
       throws IOException {
-    DraftFile draft = directory.getDraft();
-    List<Contribution> contributions = readContributions(draft, partFiles);
-    for (int index = 0; index < contributions.size(); index++) {
-      requireSameAssignment(directory, contributions.get(index).assignment(), index);
-    }
     Registrar.SignedRoll signed =
-        directory.getRegistrar().signRoll(contributions.stream().map(Contribution::part).toList());
+        directory.getRegistrar().signRoll(readAgreeingParts(directory, partFiles), progress);
     Hash rollHash = signed.roll().getReference().id();
     directory.recordSignedRoll(rollHash);
     signed.roll().write(rollFile);
     RegistrarFiles.SIGNATURES.writeFile(
-        signatureFile, draft, directory.getKey(), signed.signature()::encode);
+        signatureFile,
+        directory.getDraft(),
+        directory.getKey(),
+        output -> output.write(signed.signature().toBytes()));
     return rollHash;
   }
 
   /** Returns the assignment in the part that the registrar of {@code key} issued. */
   public static Assignment readIssuedAssignment(DraftFile draft, KeyFile key, List<Path> partFiles)
       throws IOException {
-    return readContributions(draft, partFiles)
+    return RollPartFile.readFiles(draft, partFiles)
         .get(draft.election().requireRegistrarIndex(key))
         .assignment();
   }
@@ -72,17 +68,23 @@ public final class RollSigning {
         .election()
         .buildManifest(
             Roll.read(rollFile),
-            RegistrarFiles.SIGNATURES.readFiles(signatureFiles, draft, Signature::decode));
+            RegistrarFiles.SIGNATURES.readFiles(
+                signatureFiles,
+                draft,
+                Signature.BYTE_COUNT,
+                (_, _, content) ->
+                    ByteReader.decodeFully(
+                        content.readNBytes(Signature.BYTE_COUNT), Signature::decode)));
   }
 
-  private static List<Contribution> readContributions(DraftFile draft, List<Path> partFiles)
-      throws IOException {
-    return RegistrarFiles.ROLL_PARTS.readFiles(
-        partFiles,
-        draft,
-        reader ->
-            new Contribution(
-                Assignment.decode(reader, draft.election().rollSize()), RollPart.decode(reader)));
+  /** Drops each assignment once it has been compared. */
+  private static List<RollPart> readAgreeingParts(
+      RegistrarDirectory directory, List<Path> partFiles) throws IOException {
+    List<RollPartFile> files = RollPartFile.readFiles(directory.getDraft(), partFiles);
+    for (int index = 0; index < files.size(); index++) {
+      requireSameAssignment(directory, files.get(index).assignment(), index);
+    }
+    return files.stream().map(RollPartFile::part).toList();
   }
 
   private static void requireSameAssignment(

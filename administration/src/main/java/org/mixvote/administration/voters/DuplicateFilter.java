@@ -14,6 +14,7 @@ import org.mixvote.common.ByteReader;
 import org.mixvote.common.ByteWriter;
 import org.mixvote.common.Hash;
 import org.mixvote.common.MalformedDataException;
+import org.mixvote.common.ProgressListener;
 
 /**
  * Passes on one row for each id, whatever the order of the file. Of equal rows the first is kept.
@@ -53,10 +54,14 @@ final class DuplicateFilter implements Closeable {
   private @Nullable Hash previousPersonHash;
   private long previousPersonLineNumber;
 
-  DuplicateFilter(Path temporaryDirectory, ImportReport report, IOConsumer<Candidate> consumer) {
+  DuplicateFilter(
+      Path temporaryDirectory,
+      ProgressListener progress,
+      ImportReport report,
+      IOConsumer<Candidate> consumer) {
     this.report = report;
     this.consumer = consumer;
-    people = new ExternalSorter(temporaryDirectory);
+    people = new ExternalSorter(temporaryDirectory, "comparing addresses", progress);
   }
 
   /** Filters the encoded {@code candidates}, and returns how many it accepted. */

@@ -12,6 +12,7 @@ import java.util.List;
 import java.util.PriorityQueue;
 import org.apache.commons.io.function.IOConsumer;
 import org.mixvote.common.DurableFiles;
+import org.mixvote.common.ProgressListener;
 
 /** A merge sort of byte strings in unsigned order, with one run at a time in memory. */
 public final class ExternalSorter implements Closeable {
@@ -21,7 +22,10 @@ public final class ExternalSorter implements Closeable {
   private final Path directory;
   private final byte[][] run;
   private final List<RecordFile> storedRuns = new ArrayList<>();
+  private final String task;
+  private final ProgressListener progress;
   private int recordCount;
+  private long storedCount;
 
   /** The next record of a stored run. */
   private static final class Cursor {
@@ -38,8 +42,19 @@ public final class ExternalSorter implements Closeable {
     this(directory, DEFAULT_RUN_SIZE);
   }
 
+  /** Reports the progress of {@link #drainRecords} as {@code task}. */
+  public ExternalSorter(Path directory, String task, ProgressListener progress) {
+    this(directory, DEFAULT_RUN_SIZE, task, progress);
+  }
+
   ExternalSorter(Path directory, int runSize) {
+    this(directory, runSize, "sorting", ProgressListener.NONE);
+  }
+
+  private ExternalSorter(Path directory, int runSize, String task, ProgressListener progress) {
     this.directory = directory;
+    this.task = task;
+    this.progress = progress;
     run = new byte[runSize][];
   }
 
@@ -50,7 +65,10 @@ public final class ExternalSorter implements Closeable {
     }
   }
 
-  /** Passes all records to {@code consumer} in order. Call it once, after the last addition. */
+  /**
+   * Passes all records to {@code consumer} in order, and frees their disk space. Call it once,
+   * after the last addition.
+   */
   public void drainRecords(IOConsumer<byte[]> consumer) throws IOException {
     storeRun();
     Arrays.fill(run, null);
@@ -66,15 +84,17 @@ public final class ExternalSorter implements Closeable {
                 consumer.accept(record);
               }
             })) {
-      while (!cursors.isEmpty()) {
+      for (long drainedCount = 0; !cursors.isEmpty(); drainedCount++) {
         Cursor cursor = cursors.remove();
         if (pipeline.addElement(cursor.record) == OUTPUT_BATCH_SIZE) {
           pipeline.submitBatch();
+          progress.reportCount(task, drainedCount, storedCount);
         }
         enqueueNextRecord(cursor.file, cursors);
       }
       pipeline.submitBatch();
     }
+    close();
   }
 
   @Override
@@ -99,6 +119,7 @@ public final class ExternalSorter implements Closeable {
         RecordFile.writeRecord(output, run[index]);
       }
     }
+    storedCount += recordCount;
     recordCount = 0;
   }
 

@@ -16,6 +16,7 @@ import org.apache.commons.io.function.IOConsumer;
 import org.mixvote.administration.input.CsvReader;
 import org.mixvote.administration.input.TextFiles;
 import org.mixvote.common.MalformedDataException;
+import org.mixvote.common.ProgressListener;
 import org.mixvote.election.json.Constraints;
 import org.mixvote.election.manifest.Roll;
 
@@ -32,7 +33,7 @@ public record RegisterIdList(
     Charset encoding,
     boolean hasHeader,
     boolean allowsShortRows) {
-  private static final long MAXIMUM_BYTE_COUNT = 16L << 30;
+
   private static final FieldName ID_FIELD = FieldName.of(VoterField.ID);
   private static final Pattern SEPARATOR = Pattern.compile("[,;|]");
 
@@ -48,9 +49,10 @@ public record RegisterIdList(
   public void readRows(List<String> otherColumns, IOConsumer<Row> consumer) throws IOException {
     TextFiles.parseFile(
         file,
-        MAXIMUM_BYTE_COUNT,
+        VoterList.MAXIMUM_BYTE_COUNT,
         encoding,
         VoterList.ENCODING_ADVICE,
+        ProgressListener.NONE,
         reader -> {
           readRows(openCsv(reader), otherColumns, consumer);
           return file;

@@ -15,6 +15,7 @@ import org.mixvote.common.ByteReader;
 import org.mixvote.common.ByteWriter;
 import org.mixvote.common.Hash;
 import org.mixvote.common.MalformedDataException;
+import org.mixvote.common.ProgressListener;
 
 /**
  * Sorts rows on disk by a hash of their id, which gives one order for every order of a file. Rows
@@ -35,9 +36,9 @@ final class RowSorter implements Closeable {
   private final ByteArrayOutputStream partialRow = new ByteArrayOutputStream();
   private byte[] previousHash = {};
 
-  RowSorter(VoterColumns columns, Path directory) {
+  RowSorter(VoterColumns columns, Path directory, ProgressListener progress) {
     this.columns = columns;
-    chunks = new ExternalSorter(directory);
+    chunks = new ExternalSorter(directory, "checking rows", progress);
     repeatedChunks = new ExternalSorter(directory);
   }
 

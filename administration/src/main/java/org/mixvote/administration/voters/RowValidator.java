@@ -12,6 +12,7 @@ import org.jspecify.annotations.Nullable;
 import org.mixvote.administration.input.CsvReader;
 import org.mixvote.common.Hash;
 import org.mixvote.common.MalformedDataException;
+import org.mixvote.common.ProgressListener;
 import org.mixvote.election.json.Constraints;
 import org.mixvote.election.manifest.Roll;
 import org.mixvote.math.Parallelism;
@@ -69,9 +70,10 @@ final class RowValidator {
    * Adds each selected row of {@code csv} either to the candidates or to the rejected rows. Sorts
    * them first, so that no sample of rows depends on the file's order.
    */
-  void validateRows(CsvReader csv, Path temporaryDirectory) throws IOException {
+  void validateRows(CsvReader csv, Path temporaryDirectory, ProgressListener progress)
+      throws IOException {
     try (pipeline;
-        RowSorter sorter = new RowSorter(columns, temporaryDirectory)) {
+        RowSorter sorter = new RowSorter(columns, temporaryDirectory, progress)) {
       csv.readRows(row -> splitRow(csv, row, sorter));
       sorter.drainRows(this::selectRow);
       sorter.drainRepeatedRows(this::selectRow);

@@ -14,12 +14,18 @@ import org.mixvote.administration.input.CsvReader;
 import org.mixvote.administration.input.TextFiles;
 import org.mixvote.common.DurableFiles;
 import org.mixvote.common.MalformedDataException;
+import org.mixvote.common.ProgressListener;
 
 /** A CSV export of the electoral register. Reading it takes memory independent of its row count. */
-public record VoterList(Path file, ListOptions options) {
+public record VoterList(Path file, ListOptions options, ProgressListener progress) {
   static final String ENCODING_ADVICE = ", or name its encoding, as in --encoding windows-1252";
 
-  private static final long MAXIMUM_BYTE_COUNT = 16L << 30;
+  /** 1 KiB for each voter of the largest roll. */
+  static final long MAXIMUM_BYTE_COUNT = 64L << 30;
+
+  public VoterList(Path file, ListOptions options) {
+    this(file, options, ProgressListener.NONE);
+  }
 
   /** Checks every row, and creates {@code reportFile}. */
   public ImportSummary checkRows(Path reportFile) throws IOException {
@@ -54,6 +60,7 @@ public record VoterList(Path file, ListOptions options) {
         MAXIMUM_BYTE_COUNT,
         options.encoding(),
         ENCODING_ADVICE,
+        progress,
         reader -> sortRows(openCsv(reader), key, issued, reportFile, store));
   }
 
@@ -90,8 +97,8 @@ public record VoterList(Path file, ListOptions options) {
     VoterSample sample = new VoterSample();
     Path directory = requireNonNull(reportFile.toAbsolutePath().getParent());
     try (ImportReport report = new ImportReport(directory);
-        ExternalSorter candidates = new ExternalSorter(directory);
-        ExternalSorter voters = new ExternalSorter(directory)) {
+        ExternalSorter candidates = new ExternalSorter(directory, "comparing ids", progress);
+        ExternalSorter voters = new ExternalSorter(directory, "numbering voters", progress)) {
       IOConsumer<Candidate> consumer =
           accepted -> {
             voters.addRecord(accepted.getOrderedRecord());
@@ -101,14 +108,14 @@ public record VoterList(Path file, ListOptions options) {
           issued.map(assignment -> new IssuedRoll(assignment, key, columns));
       RowValidator validator =
           new RowValidator(columns, selector, options, key, roll, report, candidates);
-      validator.validateRows(csv, directory);
+      validator.validateRows(csv, directory, progress);
       int acceptedCount;
       if (roll.isPresent()) {
         acceptedCount =
             roll.get().filterCandidates(candidates, selector.hasUnusedStatus(), report, consumer);
       } else {
         selector.requireNoUnusedStatus();
-        try (DuplicateFilter filter = new DuplicateFilter(directory, report, consumer)) {
+        try (DuplicateFilter filter = new DuplicateFilter(directory, progress, report, consumer)) {
           acceptedCount = filter.filterCandidates(candidates);
         }
       }

@@ -31,7 +31,7 @@ public record VoterStore(Path file, int rollSize) {
   }
 
   public Assignment readAssignment() throws IOException {
-    ByteBuffer tags = ByteBuffer.allocate(rollSize * Assignment.TAG_BYTE_COUNT);
+    ByteBuffer tags = ByteBuffer.allocate(Math.multiplyExact(rollSize, Assignment.TAG_BYTE_COUNT));
     scanRecords((_, record) -> tags.put(record, TAG_OFFSET, Assignment.TAG_BYTE_COUNT));
     return new Assignment(tags.array());
   }

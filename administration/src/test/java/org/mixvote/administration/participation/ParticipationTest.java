@@ -21,6 +21,7 @@ import org.mixvote.administration.voters.RegisterIdList;
 import org.mixvote.administration.voters.VoterList;
 import org.mixvote.administration.voters.VoterStore;
 import org.mixvote.client.board.BoardSource;
+import org.mixvote.common.ProgressListener;
 import org.mixvote.election.entry.BallotEntry;
 import org.mixvote.election.state.InvalidLogException;
 import org.mixvote.election.testing.ElectionDriver;
@@ -150,7 +151,11 @@ class ParticipationTest {
     }
 
     ParticipationList.writeFile(
-        directory.resolve("list"), ELECTION.getManifest().getElectionId(), voters, ballotIndexes);
+        directory.resolve("list"),
+        ELECTION.getManifest().getElectionId(),
+        voters,
+        ballotIndexes,
+        ProgressListener.NONE);
 
     assertThat(Files.readAllLines(directory.resolve("list")).stream().skip(2))
         .containsExactly("45,ambiguous", "a5,no", "1-23,yes", "12-3,no", "123,ambiguous");
@@ -175,7 +180,8 @@ class ParticipationTest {
         setup.getManifest(),
         ballotIndexes,
         directory.resolve("participation-" + registrarIndex),
-        directory.resolve("list-signature-" + registrarIndex));
+        directory.resolve("list-signature-" + registrarIndex),
+        ProgressListener.NONE);
   }
 
   private SignedParticipation verifyList(TestSetup setup, int... registrarIndexes)

@@ -21,6 +21,7 @@ import org.mixvote.administration.TestSetup;
 import org.mixvote.administration.voters.ImportSummary;
 import org.mixvote.administration.voters.ListOptions;
 import org.mixvote.administration.voters.VoterList;
+import org.mixvote.common.ProgressListener;
 
 /** A directory is rebuilt from a list that earlier releases read as the roll of the test setup. */
 class RebuildTest {
@@ -76,7 +77,8 @@ class RebuildTest {
                 rebuilt,
                 List.of(directory.resolve("part-0"), directory.resolve("part-1")),
                 directory.resolve("roll"),
-                directory.resolve("signature")))
+                directory.resolve("signature"),
+                ProgressListener.NONE))
         .isEqualTo(setup.getManifest().getRollReference().id());
     assertThat(summary.rejectedCount()).isEqualTo(2);
     assertThat(Files.readString(directory.resolve("report")))

@@ -8,6 +8,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -18,6 +19,7 @@ import org.mixvote.administration.TestSetup;
 import org.mixvote.administration.draft.DraftFile;
 import org.mixvote.administration.draft.ElectionDraft;
 import org.mixvote.administration.voters.Voter;
+import org.mixvote.common.ProgressListener;
 import org.mixvote.crypto.credential.RollPart;
 import org.mixvote.election.manifest.Manifest;
 
@@ -105,7 +107,12 @@ class RollSigningTest {
     Registrar first = setup.getRegistrar(0).getRegistrar();
     Registrar second = setup.getRegistrar(1).getRegistrar();
     RollPart substitute =
-        RollPart.create(setup.getManifest().getNonce(), 0, TestSetup.ROLL_SIZE, second::deriveCode);
+        RollPart.create(
+            setup.getManifest().getNonce(),
+            0,
+            TestSetup.ROLL_SIZE,
+            second::deriveCode,
+            ProgressListener.NONE);
 
     assertThatThrownBy(() -> first.signRoll(List.of(substitute, second.createRollPart())))
         .hasMessageContaining("roll.own_part");
@@ -125,6 +132,16 @@ class RollSigningTest {
         .hasMessageContaining("is damaged at voter number 11");
     assertThatThrownBy(() -> setup.importAndIssue("short", 0, TestSetup.listRows().subList(0, 11)))
         .hasMessageContaining("has 11 accepted voters, but the draft's roll_size is 12");
+  }
+
+  @Test
+  void statesTheSizeOfATruncatedPart() throws IOException {
+    byte[] bytes = Files.readAllBytes(directory.resolve("part-1"));
+    Files.write(directory.resolve("part-1"), Arrays.copyOf(bytes, bytes.length - 1));
+
+    assertThatThrownBy(() -> setup.signRoll(setup.getRegistrar(0), "0", "1"))
+        .hasMessageContainingAll(
+            "part-1", "has " + (bytes.length - 1) + " bytes, expected " + bytes.length);
   }
 
   private static List<String> replaceVoter(String replacement) {

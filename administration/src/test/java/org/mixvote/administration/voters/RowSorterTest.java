@@ -17,6 +17,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.mixvote.administration.input.CsvReader;
+import org.mixvote.common.ProgressListener;
 
 class RowSorterTest {
   @TempDir private Path directory;
@@ -50,7 +51,9 @@ class RowSorterTest {
     ListOptions options =
         new ListOptions(Map.of(), Map.of(), List.of(), UTF_8, true, false, Optional.empty());
     List<Long> lineNumbers = new ArrayList<>();
-    try (RowSorter sorter = new RowSorter(new VoterColumns(csv.getHeader(), options), directory)) {
+    try (RowSorter sorter =
+        new RowSorter(
+            new VoterColumns(csv.getHeader(), options), directory, ProgressListener.NONE)) {
       csv.readRows(sorter::addRow);
       sorter.drainRows(row -> lineNumbers.add(row.firstLineNumber()));
     }

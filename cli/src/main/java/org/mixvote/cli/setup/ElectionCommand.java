@@ -107,7 +107,7 @@ public final class ElectionCommand {
     @Override
     public Integer call() throws IOException {
       list.prepareReportFile();
-      ImportSummary summary = list.getVoterList().checkRows(list.reportFile);
+      ImportSummary summary = list.getVoterList(output).checkRows(list.reportFile);
       output.printResult(summary, summary.formatText(list.reportFile));
       Optional<String> error = list.findRejectionError(summary);
       error.ifPresent(message -> output.printProgress("error: " + message));

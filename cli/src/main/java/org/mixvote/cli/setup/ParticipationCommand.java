@@ -79,7 +79,7 @@ public final class ParticipationCommand {
       progress.reportStep("the log is verified; sorting the register ids");
       Hash listHash =
           SignedParticipation.exportList(
-              directory, manifest, ballotIndexes, listFile, signatureFile);
+              directory, manifest, ballotIndexes, listFile, signatureFile, progress::reportCount);
       output.printResult(
           Map.of(
               "list_hash", listHash.toHex(),

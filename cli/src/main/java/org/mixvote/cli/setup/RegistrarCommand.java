@@ -24,6 +24,7 @@ import org.mixvote.common.Hash;
 import org.mixvote.common.MalformedDataException;
 import org.mixvote.election.participant.KeyFile;
 import org.mixvote.election.participant.Role;
+import org.mixvote.rehearsal.control.Progress;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -78,7 +79,7 @@ public final class RegistrarCommand {
               data.directory,
               draft,
               registrarKey,
-              list.getVoterList(),
+              list.getVoterList(output),
               partFiles == null
                   ? Optional.empty()
                   : Optional.of(RollSigning.readIssuedAssignment(draft, registrarKey, partFiles)),
@@ -115,7 +116,8 @@ public final class RegistrarCommand {
     public Integer call() throws IOException {
       OutputFiles.prepareNewFiles(partFile);
       RegistrarDirectory directory = data.openDirectory(key);
-      RollSigning.writeRollPart(directory, partFile);
+      RollSigning.writeRollPart(
+          directory, partFile, new Progress(output::printProgress)::reportCount);
       output.printResult(
           Map.of("assignment_hash", directory.getAssignmentHash().toHex()),
           "Assignment hash, which must be the same for all registrars: %s\nSend %s to the other registrars."
@@ -156,7 +158,12 @@ public final class RegistrarCommand {
     public Integer call() throws IOException {
       OutputFiles.prepareNewFiles(rollFile, signatureFile);
       Hash rollHash =
-          RollSigning.signRoll(data.openDirectory(key), partFiles, rollFile, signatureFile);
+          RollSigning.signRoll(
+              data.openDirectory(key),
+              partFiles,
+              rollFile,
+              signatureFile,
+              new Progress(output::printProgress)::reportCount);
       output.printResult(
           Map.of("roll_hash", rollHash.toHex()),
           """

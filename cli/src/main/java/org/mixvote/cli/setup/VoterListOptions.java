@@ -17,8 +17,10 @@ import org.mixvote.administration.voters.IsoCodes;
 import org.mixvote.administration.voters.ListOptions;
 import org.mixvote.administration.voters.VoterList;
 import org.mixvote.cli.OutputFiles;
+import org.mixvote.cli.OutputOptions;
 import org.mixvote.cli.UsageException;
 import org.mixvote.common.MalformedDataException;
+import org.mixvote.rehearsal.control.Progress;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
@@ -70,7 +72,7 @@ final class VoterListOptions {
       description = "Go on without exactly this many rejected rows, after reading the report.")
   long expectedRejectedCount;
 
-  VoterList getVoterList() {
+  VoterList getVoterList(OutputOptions output) {
     Map<FieldName, List<String>> headersByField = groupPairs("--column", columns, FieldName::parse);
     headersByField.values().forEach(headers -> headers.removeIf(String::isEmpty));
     return new VoterList(
@@ -82,7 +84,8 @@ final class VoterListOptions {
             csv.encoding,
             !csv.hasNoHeader,
             csv.allowsShortRows,
-            Optional.ofNullable(country).map(VoterListOptions::parseCountry)));
+            Optional.ofNullable(country).map(VoterListOptions::parseCountry)),
+        new Progress(output::printProgress)::reportCount);
   }
 
   private static String parseCountry(String text) {

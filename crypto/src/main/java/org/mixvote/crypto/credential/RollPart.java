@@ -1,13 +1,17 @@
 package org.mixvote.crypto.credential;
 
+import java.security.MessageDigest;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.function.IntFunction;
-import org.mixvote.common.ByteReader;
 import org.mixvote.common.ByteWriter;
 import org.mixvote.common.Hash;
 import org.mixvote.common.MalformedDataException;
+import org.mixvote.common.ProgressListener;
 import org.mixvote.common.VerificationException;
+import org.mixvote.crypto.records.IndexRange;
 import org.mixvote.crypto.records.RecordCodec;
+import org.mixvote.crypto.records.RecordSource;
 import org.mixvote.crypto.schnorr.Challenge;
 import org.mixvote.crypto.schnorr.SchnorrProof;
 import org.mixvote.math.FixedBaseTable;
@@ -23,99 +27,210 @@ import org.mixvote.math.ScalarArray;
  * choosing a key that cancels another registrar's.
  */
 public final class RollPart {
-  private static final String FORMAT_LABEL = "mixvote/v1/roll-part";
+  /** Large enough for an efficient multi-scalar product. */
+  private static final int SEGMENT_SIZE = 1 << 20;
 
-  private final byte[] publicKeys;
   private final SchnorrProof possessionProof;
+  private final RecordSource keys;
+  private final Hash keysHash;
 
-  private RollPart(byte[] publicKeys, SchnorrProof possessionProof) {
-    this.publicKeys = publicKeys;
+  /** {@link #combine} checks that {@code keysHash} is SHA-256 of the keys that it reads. */
+  public RollPart(SchnorrProof possessionProof, RecordSource keys, Hash keysHash) {
     this.possessionProof = possessionProof;
+    this.keys = keys;
+    this.keysHash = keysHash;
   }
 
-  /** Creates the part; {@code codes} takes a roll index and is called from several threads. */
+  /**
+   * Creates the part, holding one segment of secrets at a time.
+   *
+   * @param codes takes a roll index, and is called twice for each, from several threads
+   */
   public static RollPart create(
-      Hash electionNonce, int registrarIndex, int rollSize, IntFunction<VoterCode> codes) {
-    ScalarArray secrets = ScalarArray.allocate(rollSize);
-    Parallelism.forEachRange(
-        rollSize,
-        1024,
-        (from, to) -> {
-          for (int rollIndex = from; rollIndex < to; rollIndex++) {
-            secrets.set(rollIndex, codes.apply(rollIndex).deriveKeyPart(electionNonce, rollIndex));
-          }
-        });
-    byte[] publicKeys =
-        RecordCodec.compressPoints(FixedBaseTable.forGenerator(rollSize).multiply(secrets));
-    Hash statement = hashStatement(electionNonce, registrarIndex, publicKeys);
-    Scalar combinedSecret = secrets.innerProduct(Challenge.deriveWeights(statement, rollSize));
-    return new RollPart(publicKeys, SchnorrProof.prove(statement, combinedSecret));
+      Hash electionNonce,
+      int registrarIndex,
+      int rollSize,
+      IntFunction<VoterCode> codes,
+      ProgressListener progress) {
+    return create(electionNonce, registrarIndex, rollSize, codes, SEGMENT_SIZE, progress);
   }
 
-  /** Verifies {@code parts}, given in registrar order, and returns the roll: their sum. */
-  public static byte[] combine(Hash electionNonce, List<RollPart> parts) {
-    PointArray roll = PointArray.allocate(parts.getFirst().getSize());
-    for (int registrarIndex = 0; registrarIndex < parts.size(); registrarIndex++) {
-      RollPart part = parts.get(registrarIndex);
-      if (part.getSize() != roll.size()) {
+  static RollPart create(
+      Hash electionNonce,
+      int registrarIndex,
+      int rollSize,
+      IntFunction<VoterCode> codes,
+      int segmentSize,
+      ProgressListener progress) {
+    FixedBaseTable table = FixedBaseTable.forGenerator(rollSize);
+    List<RecordSource> segments = new ArrayList<>();
+    for (IndexRange range : IndexRange.split(rollSize, segmentSize)) {
+      PointArray points = table.multiply(deriveSecrets(electionNonce, range, codes));
+      segments.add(RecordSource.wrap(Point.BYTE_COUNT, RecordCodec.compressPoints(points)));
+      progress.reportCount("keys", range.to(), rollSize);
+    }
+    RecordSource keys = RecordSource.concatenate(segments);
+    Hash keysHash = RecordCodec.hashRecords(keys);
+    Hash statement = hashStatement(electionNonce, registrarIndex, keysHash);
+    Scalar combinedSecret =
+        combineSecrets(electionNonce, statement, rollSize, codes, segmentSize, progress);
+    return new RollPart(SchnorrProof.prove(statement, combinedSecret), keys, keysHash);
+  }
+
+  /**
+   * Returns whether {@link #create} yields this part's proof for these arguments. The proof is
+   * deterministic and covers the keys' hash, so only the holder of {@code codes} can have made it.
+   */
+  public boolean isCreatedFrom(
+      Hash electionNonce,
+      int registrarIndex,
+      IntFunction<VoterCode> codes,
+      ProgressListener progress) {
+    Hash statement = hashStatement(electionNonce, registrarIndex, keysHash);
+    Scalar combinedSecret =
+        combineSecrets(electionNonce, statement, getSize(), codes, SEGMENT_SIZE, progress);
+    return possessionProof.equals(SchnorrProof.prove(statement, combinedSecret));
+  }
+
+  /**
+   * Verifies {@code parts}, given in registrar order, and returns the roll, which is their sum, in
+   * chunks of {@code keysPerChunk} compressed points.
+   */
+  public static List<byte[]> combine(
+      Hash electionNonce, List<RollPart> parts, int keysPerChunk, ProgressListener progress) {
+    return combine(electionNonce, parts, keysPerChunk, SEGMENT_SIZE, progress);
+  }
+
+  static List<byte[]> combine(
+      Hash electionNonce,
+      List<RollPart> parts,
+      int keysPerChunk,
+      int segmentSize,
+      ProgressListener progress) {
+    int rollSize = parts.getFirst().getSize();
+    List<KeyVerifier> verifiers = new ArrayList<>();
+    for (RollPart part : parts) {
+      if (part.getSize() != rollSize) {
         throw new VerificationException(
             "roll.size",
             "registrar %s has %s keys, but registrar 0 has %s"
-                .formatted(registrarIndex, part.getSize(), roll.size()));
+                .formatted(verifiers.size(), part.getSize(), rollSize));
       }
-      roll.addInPlace(part.decodeVerifiedKeys(electionNonce, registrarIndex));
+      verifiers.add(part.new KeyVerifier(electionNonce, verifiers.size()));
     }
-    requireNoIdentity(roll, "the roll");
-    return RecordCodec.compressPoints(roll);
+    List<byte[]> chunks = new ArrayList<>();
+    for (IndexRange range : IndexRange.split(rollSize, segmentSize / keysPerChunk * keysPerChunk)) {
+      PointArray sums = PointArray.allocate(range.size());
+      verifiers.forEach(verifier -> sums.addInPlace(verifier.readKeys(range)));
+      requireNoIdentity(sums, range, "the roll");
+      for (IndexRange chunk : IndexRange.split(range.size(), keysPerChunk)) {
+        chunks.add(RecordCodec.compressPoints(chunk.slice(sums)));
+      }
+      progress.reportCount("roll", range.to(), rollSize);
+    }
+    verifiers.forEach(KeyVerifier::verifyPossession);
+    return chunks;
   }
 
   public int getSize() {
-    return publicKeys.length / Point.BYTE_COUNT;
+    return keys.getRecordCount();
   }
 
-  public void encode(ByteWriter writer) {
-    possessionProof.encode(writer.writeString(FORMAT_LABEL));
-    writer.writeSizedBytes(publicKeys);
+  public RollPartHeader getHeader() {
+    return new RollPartHeader(possessionProof, getSize());
   }
 
-  public static RollPart decode(ByteReader reader) {
-    if (!reader.readString().equals(FORMAT_LABEL)) {
-      throw new MalformedDataException("expected a roll part of format " + FORMAT_LABEL);
-    }
-    SchnorrProof possessionProof = SchnorrProof.decode(reader);
-    byte[] publicKeys = reader.readSizedBytes(Integer.MAX_VALUE);
-    if (publicKeys.length % Point.BYTE_COUNT != 0) {
-      throw new MalformedDataException(publicKeys.length + " bytes are no whole number of keys");
-    }
-    return new RollPart(publicKeys, possessionProof);
-  }
-
-  PointArray decodeVerifiedKeys(Hash electionNonce, int registrarIndex) {
-    PointArray keys = PointArray.allocate(getSize());
-    keys.decode(publicKeys, 0, Point.BYTE_COUNT);
-    requireNoIdentity(keys, "the part of registrar " + registrarIndex);
-    Hash statement = hashStatement(electionNonce, registrarIndex, publicKeys);
-    Point combinedKey =
-        MultiScalarMultiplication.compute(keys, Challenge.deriveWeights(statement, keys.size()));
-    possessionProof.verify(
-        "roll.registrar_" + registrarIndex + ".possession", statement, combinedKey);
+  public RecordSource getKeys() {
     return keys;
   }
 
-  private static void requireNoIdentity(PointArray keys, String source) {
-    for (int rollIndex = 0; rollIndex < keys.size(); rollIndex++) {
-      if (keys.isIdentity(rollIndex)) {
+  /** Accumulates the weighted sum of this part's keys, which it must read once and in order. */
+  private final class KeyVerifier {
+    private final int registrarIndex;
+    private final Hash statement;
+    private final MessageDigest digest = Hash.createDigest();
+    private Point combinedKey = Point.IDENTITY;
+
+    KeyVerifier(Hash electionNonce, int registrarIndex) {
+      this.registrarIndex = registrarIndex;
+      statement = hashStatement(electionNonce, registrarIndex, keysHash);
+    }
+
+    PointArray readKeys(IndexRange range) {
+      byte[] records = keys.readRecords(range.from(), range.size());
+      digest.update(records);
+      PointArray points = PointArray.allocate(range.size());
+      int invalidOffset = points.tryDecode(records, 0, Point.BYTE_COUNT).nextSetBit(0);
+      if (invalidOffset >= 0) {
+        throw new MalformedDataException(
+            "the part of registrar %s has no valid point at roll index %s"
+                .formatted(registrarIndex, range.from() + invalidOffset));
+      }
+      requireNoIdentity(points, range, "the part of registrar " + registrarIndex);
+      combinedKey =
+          combinedKey.add(
+              MultiScalarMultiplication.compute(points, Challenge.deriveWeights(statement, range)));
+      return points;
+    }
+
+    void verifyPossession() {
+      // Keys that are chosen after their weights could cancel another registrar's.
+      if (!Hash.fromBytes(digest.digest()).equals(keysHash)) {
         throw new VerificationException(
-            "roll.identity_key", source + " has the identity at roll index " + rollIndex);
+            "roll.part_changed",
+            "the part of registrar %s changed while it was being read".formatted(registrarIndex));
+      }
+      possessionProof.verify(
+          "roll.registrar_" + registrarIndex + ".possession", statement, combinedKey);
+    }
+  }
+
+  private static Scalar combineSecrets(
+      Hash electionNonce,
+      Hash statement,
+      int rollSize,
+      IntFunction<VoterCode> codes,
+      int segmentSize,
+      ProgressListener progress) {
+    Scalar sum = Scalar.ZERO;
+    for (IndexRange range : IndexRange.split(rollSize, segmentSize)) {
+      ScalarArray secrets = deriveSecrets(electionNonce, range, codes);
+      sum = sum.add(secrets.innerProduct(Challenge.deriveWeights(statement, range)));
+      progress.reportCount("proof of possession", range.to(), rollSize);
+    }
+    return sum;
+  }
+
+  private static ScalarArray deriveSecrets(
+      Hash electionNonce, IndexRange range, IntFunction<VoterCode> codes) {
+    ScalarArray secrets = ScalarArray.allocate(range.size());
+    Parallelism.forEachRange(
+        range.size(),
+        1024,
+        (from, to) -> {
+          for (int offset = from; offset < to; offset++) {
+            int rollIndex = range.from() + offset;
+            secrets.set(offset, codes.apply(rollIndex).deriveKeyPart(electionNonce, rollIndex));
+          }
+        });
+    return secrets;
+  }
+
+  private static void requireNoIdentity(PointArray keys, IndexRange range, String source) {
+    for (int offset = 0; offset < keys.size(); offset++) {
+      if (keys.isIdentity(offset)) {
+        throw new VerificationException(
+            "roll.identity_key",
+            source + " has the identity at roll index " + (range.from() + offset));
       }
     }
   }
 
-  private static Hash hashStatement(Hash electionNonce, int registrarIndex, byte[] publicKeys) {
+  private static Hash hashStatement(Hash electionNonce, int registrarIndex, Hash keysHash) {
     return ByteWriter.withLabel("mixvote/v1/roll-possession")
         .writeHash(electionNonce)
         .writeUint32(registrarIndex)
-        .writeHash(Hash.compute(publicKeys))
+        .writeHash(keysHash)
         .toHash();
   }
 }

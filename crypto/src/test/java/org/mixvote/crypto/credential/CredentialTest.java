@@ -2,6 +2,7 @@ package org.mixvote.crypto.credential;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.mixvote.common.ProgressListener.NONE;
 
 import java.util.Arrays;
 import java.util.List;
@@ -10,6 +11,7 @@ import org.junit.jupiter.api.Test;
 import org.mixvote.common.ByteReader;
 import org.mixvote.common.ByteWriter;
 import org.mixvote.common.Hash;
+import org.mixvote.crypto.records.RecordSource;
 import org.mixvote.crypto.secret.SecretSeed;
 import org.mixvote.math.Point;
 
@@ -19,8 +21,7 @@ class CredentialTest {
 
   @Test
   void rollHoldsTheKeyOfBothCodesInEitherOrder() {
-    byte[] roll =
-        RollPart.combine(NONCE, List.of(createPart(0, ROLL_SIZE), createPart(1, ROLL_SIZE)));
+    byte[] roll = combineParts(createPart(0, ROLL_SIZE), createPart(1, ROLL_SIZE));
     var codes = List.of(deriveCode(1, 7), deriveCode(0, 7));
 
     assertThat(Arrays.copyOfRange(roll, 7 * 33, 8 * 33))
@@ -36,28 +37,61 @@ class CredentialTest {
 
   @Test
   void rejectsKeyThatCancelsAnotherRegistrar() {
-    var writer = new ByteWriter();
-    createPart(1, ROLL_SIZE).encode(writer);
-    byte[] bytes = writer.toBytes();
-    ByteReader.decodeFully(bytes, RollPart::decode).decodeVerifiedKeys(NONCE, 1);
+    RollPart honest = createPart(1, ROLL_SIZE);
+    byte[] keys = honest.getKeys().readRecords(0, ROLL_SIZE);
     Point honestKey =
         Point.multiplyGenerator(deriveCode(0, ROLL_SIZE - 1).deriveKeyPart(NONCE, ROLL_SIZE - 1));
-    System.arraycopy(
-        Point.GENERATOR.subtract(honestKey).toBytes(), 0, bytes, bytes.length - 33, 33);
-    var parts = List.of(createPart(0, ROLL_SIZE), ByteReader.decodeFully(bytes, RollPart::decode));
+    System.arraycopy(Point.GENERATOR.subtract(honestKey).toBytes(), 0, keys, keys.length - 33, 33);
+    var proof = honest.getHeader().possessionProof();
+    var forged = new RollPart(proof, RecordSource.wrap(33, keys), Hash.compute(keys));
+    var changed = new RollPart(proof, forged.getKeys(), honest.getKeys().computeContentHash());
 
-    assertThatThrownBy(() -> RollPart.combine(NONCE, parts))
+    assertThatThrownBy(() -> combineParts(createPart(0, ROLL_SIZE), forged))
         .hasMessageStartingWith("roll.registrar_1.possession");
+    assertThatThrownBy(() -> combineParts(createPart(0, ROLL_SIZE), changed))
+        .hasMessageStartingWith("roll.part_changed");
+    assertThat(forged.isCreatedFrom(NONCE, 1, index -> deriveCode(1, index), NONE)).isFalse();
+    assertThat(honest.isCreatedFrom(NONCE, 1, index -> deriveCode(1, index), NONE)).isTrue();
   }
 
   @Test
   void rejectsCopiedPartAndUnequalSizes() {
     var part = createPart(0, ROLL_SIZE);
 
-    assertThatThrownBy(() -> RollPart.combine(NONCE, List.of(part, part)))
+    assertThatThrownBy(() -> combineParts(part, part))
         .hasMessageStartingWith("roll.registrar_1.possession");
-    assertThatThrownBy(() -> RollPart.combine(NONCE, List.of(part, createPart(1, 3))))
+    assertThatThrownBy(() -> combineParts(part, createPart(1, 3)))
         .hasMessageStartingWith("roll.size");
+  }
+
+  @Test
+  void createsTheSamePartWithAnySegmentSize() {
+    assertThat(createPart(0, ROLL_SIZE).getHeader())
+        .isEqualTo(
+            RollPart.create(NONCE, 0, ROLL_SIZE, index -> deriveCode(0, index), NONE).getHeader());
+  }
+
+  @Test
+  void namesTheRollIndexOfAnInvalidKey() {
+    RollPart part = createPart(0, ROLL_SIZE);
+    byte[] keys = part.getKeys().readRecords(0, ROLL_SIZE);
+    keys[17 * 33] = 9;
+    var proof = part.getHeader().possessionProof();
+
+    assertThatThrownBy(
+            () ->
+                combineParts(new RollPart(proof, RecordSource.wrap(33, keys), Hash.compute(keys))))
+        .hasMessageContaining("no valid point at roll index 17");
+  }
+
+  @Test
+  void encodesTheKeyCountOfTheLargestRoll() {
+    var header = new RollPartHeader(createPart(0, 1).getHeader().possessionProof(), 1 << 26);
+    var writer = new ByteWriter();
+    header.encode(writer);
+
+    assertThat(writer.toBytes()).hasSize(RollPartHeader.BYTE_COUNT).endsWith(0x84, 0, 0, 0);
+    assertThat(ByteReader.decodeFully(writer.toBytes(), RollPartHeader::decode)).isEqualTo(header);
   }
 
   @Test
@@ -92,7 +126,19 @@ class CredentialTest {
 
   private static RollPart createPart(int registrarIndex, int rollSize) {
     return RollPart.create(
-        NONCE, registrarIndex, rollSize, rollIndex -> deriveCode(registrarIndex, rollIndex));
+        NONCE,
+        registrarIndex,
+        rollSize,
+        rollIndex -> deriveCode(registrarIndex, rollIndex),
+        /* segmentSize= */ 7,
+        NONE);
+  }
+
+  private static byte[] combineParts(RollPart... parts) {
+    var roll = new ByteWriter();
+    RollPart.combine(NONCE, List.of(parts), /* keysPerChunk= */ 3, /* segmentSize= */ 8, NONE)
+        .forEach(roll::writeBytes);
+    return roll.toBytes();
   }
 
   private static VoterCode deriveCode(int registrarIndex, int rollIndex) {

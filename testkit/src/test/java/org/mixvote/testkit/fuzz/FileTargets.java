@@ -6,6 +6,7 @@ import static org.mixvote.testkit.fuzz.Samples.ELECTION;
 import static org.mixvote.testkit.fuzz.Samples.HASH;
 import static org.mixvote.testkit.fuzz.Samples.invokeMethod;
 
+import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
@@ -13,8 +14,6 @@ import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
-import java.util.function.Consumer;
-import java.util.function.Function;
 import org.junit.platform.commons.support.ReflectionSupport;
 import org.mixvote.administration.draft.DraftFile;
 import org.mixvote.administration.draft.ElectionDraft;
@@ -25,9 +24,10 @@ import org.mixvote.administration.proposal.PostponementProposal;
 import org.mixvote.administration.proposal.Proposal;
 import org.mixvote.administration.proposal.ProposalFiles;
 import org.mixvote.administration.proposal.ReissueProposal;
+import org.mixvote.administration.registrar.Registrar;
+import org.mixvote.administration.voters.Assignment;
 import org.mixvote.administration.voters.ListOptions;
 import org.mixvote.administration.voters.VoterList;
-import org.mixvote.common.ByteReader;
 import org.mixvote.common.ByteWriter;
 import org.mixvote.common.Hash;
 import org.mixvote.common.MalformedDataException;
@@ -44,7 +44,6 @@ import org.mixvote.election.participant.Passphrase;
 import org.mixvote.election.participant.Role;
 import org.mixvote.election.participant.TrusteeId;
 import org.mixvote.math.Point;
-import org.mixvote.math.Scalar;
 import org.mixvote.rehearsal.workload.WorkloadReader;
 import org.mixvote.testkit.fault.FaultSchedule;
 import org.mixvote.trustee.storage.TrusteeDirectory;
@@ -191,22 +190,23 @@ record FileTargets(Path directory) {
   }
 
   private FuzzTarget createRegistrarTarget(DraftFile draft) throws IOException {
-    Class<?> type = Samples.loadClass("administration.registrar.RegistrarFiles");
-    Consumer<ByteWriter> encoder = Scalar.ONE::encode;
-    Function<ByteReader, Scalar> decoder = Scalar::decode;
-    Object files = Samples.tryConstructing(type, "sample", 0).orElseThrow();
+    Class<?> type = Samples.loadClass("administration.registrar.RollPartFile");
     KeyFile key = ELECTION.getKeys(Role.REGISTRAR).getFirst();
+    int rollSize = draft.election().rollSize();
+    Object content =
+        Samples.tryConstructing(
+                type,
+                Assignment.readTags(
+                    new ByteArrayInputStream(new byte[rollSize * Assignment.TAG_BYTE_COUNT]),
+                    rollSize),
+                new Registrar(draft.election(), key, Samples.HASH).createRollPart())
+            .orElseThrow();
     return createTarget(
         "registrar-file",
         file ->
             ReflectionSupport.invokeMethod(
-                Samples.findMethod(type, "writeFile", 4).orElseThrow(),
-                files,
-                file,
-                draft,
-                key,
-                encoder),
-        file -> invokeMethod(type, files, "readFiles", List.of(file), draft, decoder));
+                Samples.findMethod(type, "writeFile", 3).orElseThrow(), content, file, draft, key),
+        file -> invokeMethod(type, null, "readFiles", draft, List.of(file)));
   }
 
   private void checkVoterList(Path file) throws IOException {

@@ -22,7 +22,6 @@ import java.util.function.Function;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.junit.platform.commons.support.ReflectionSupport;
-import org.mixvote.administration.voters.Assignment;
 import org.mixvote.client.statement.SignedStatement;
 import org.mixvote.common.ByteReader;
 import org.mixvote.common.ByteWriter;
@@ -123,11 +122,6 @@ final class FuzzTargets {
             listSamples(ElectionEntry.class),
             ElectionEntry::fromEntry,
             ElectionEntry::toEntry),
-        ofCanonicalFormat(
-            "assignment",
-            List.of(Assignment.decode(new ByteReader(HASH.toBytes()), 2)),
-            input -> ByteReader.decodeFully(input, reader -> Assignment.decode(reader, 2)),
-            FuzzTargets::encodeValue),
         ofCanonicalFormat("tick", listSamples(Tick.class), Tick::fromEntry, Tick::toEntry),
         ofCanonicalFormat(
             "rejoin-nonce",

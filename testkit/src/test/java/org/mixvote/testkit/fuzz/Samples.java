@@ -23,6 +23,7 @@ import org.mixvote.board.message.VoteStatement;
 import org.mixvote.board.state.Entry;
 import org.mixvote.client.statement.CredentialRecord;
 import org.mixvote.common.Hash;
+import org.mixvote.common.ProgressListener;
 import org.mixvote.crypto.ballot.Ballot;
 import org.mixvote.crypto.ballot.BallotContext;
 import org.mixvote.crypto.ballot.BallotDraft;
@@ -77,7 +78,7 @@ final class Samples {
           BLOCK,
           ELECTION.createVerifiableShare(TrusteeId.ofMixer(0), 0).share(),
           new VoteStatement(VotePhase.ROUND_CHANGE, 1, 2, BLOCK.getHash(), 1),
-          RollPart.create(HASH, 0, 2, _ -> CODE),
+          RollPart.create(HASH, 0, 2, _ -> CODE, ProgressListener.NONE).getHeader(),
           MemoryBlob.of(1, ENTRY).getDescriptor(),
           new Receipt(
               ENTRY,
