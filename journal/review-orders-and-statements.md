@@ -14,6 +14,7 @@ A model that did not write these changes read them against the design's rules. T
 | Replicas stored only postponements. If the embargo of a sealed election ended during an outage, the first tick released the shares before a signed cancellation or extension was logged | Both are stored, and are due in every block that could begin decryption: at the embargo's end, and throughout a cascade without one, since any verdict may seal. Only version 4, because an earlier release would refuse the backdated block | `DueOrdersTest`; storing alone, without the due rule, fails it |
 | A mirror that repeated a valid stale file kept its watchers from the result | After the closing time they ask the replicas every 10 to 20 minutes: about 1,100 polls a second for a million watchers (calculated) | `status.test.ts` |
 | The final status lived in memory, so a replica that restarted without f peers showed no result | `final-status.json`, written before it is served. It has the receipts of the Result entries outside the signed text, so peers still sign equal bytes | `CollectedAnswersTest`, `screens/results.ts` |
+| `init --from` trusted the web host for `addresses.json`, which dropped the operators' signatures | The file keeps them, and `init --from` verifies each | `SignedAddressesTest` |
 
 ## Read, without a finding
 
@@ -27,8 +28,7 @@ A model that did not write these changes read them against the design's rules. T
 ## Open
 
 - **Refusals in the outcomes file are unsigned.** A dishonest submitter can log a revocation and report `already_voted`. The voter's sign-in shows the truth.
-- **`init --from` trusts the web host for `addresses.json`,** because that file drops the operators' signatures. The host can misdirect a node or move its listeners,
-  but not impersonate a peer. Signed addresses name no election or date, so an outdated identity file still verifies.
+- Signed addresses name no election or date, so an outdated identity file still verifies.
 - A postponement also moves an embargo that a court has imposed for a fixed time, as documented.
 
 Not reviewed: the shuffle proof, leases, admission under overload, the participation list and the simulator. No fault was injected into real processes.

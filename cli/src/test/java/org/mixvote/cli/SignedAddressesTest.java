@@ -83,6 +83,13 @@ class SignedAddressesTest {
       fixture
           .runCommand(mixer + url + " --election-id " + "0".repeat(64))
           .assertFailure(1, "manifest.election_id");
+      fixture.runCommand(mixer + url + id).assertFailure(1, "addresses.signature", "replica");
+      String signedText = signLoopbackAddresses();
+      Path publishedFile = fixture.resolvePath("public/addresses.json");
+      Files.writeString(publishedFile, signedText.replace("127.0.0.1:7100", "127.0.0.1:7199"));
+      fixture.runCommand(mixer + url + id).assertFailure(1, "addresses.signature", "mixer");
+      assertThat(fixture.resolvePath("new-mixer/data/addresses.json")).doesNotExist();
+      Files.writeString(publishedFile, signedText);
       fixture.runCommand(mixer + url + id).assertSuccess();
       fixture.runCommand(replica + url + id).assertFailure(1, "roll.bin: the status is 404");
       Files.write(rollFile, new byte[1000]);
@@ -113,8 +120,22 @@ class SignedAddressesTest {
         .contains("Warning: mixer 1", "earlier election");
   }
 
+  /** Returns an addresses file in which the last mixer has port 7100. */
+  private String signLoopbackAddresses() throws Exception {
+    StringBuilder command = new StringBuilder(COLLECT_COMMAND);
+    for (String node : NODES) {
+      int port = 7100 + 10 * NODES.indexOf(node);
+      command.append(' ').append(writeIdentity(node, "local", "127.0.0.1", port));
+    }
+    fixture.runCommand(command.toString()).assertSuccess();
+    return Files.readString(fixture.resolvePath("new-addresses.json"));
+  }
+
   private String writeIdentity(String node, String prefix, int port) {
-    String host = node + ".example.org";
+    return writeIdentity(node, prefix, node + ".example.org", port);
+  }
+
+  private String writeIdentity(String node, String prefix, String host, int port) {
     String file = "./" + prefix + "-" + node + ".json";
     fixture
         .runCommand(
@@ -122,8 +143,8 @@ class SignedAddressesTest {
                     .formatted(node, file, host, port)
                 + (node.equals("mixer-1") ? " --passphrase-file ./mixer-1/passphrase" : "")
                 + (node.startsWith("replica")
-                    ? " --consensus %1$s:7002 --public-url https://%1$s --public-listener 0.0.0.0:443"
-                        .formatted(host)
+                    ? " --consensus %1$s:%2$s --public-url http://%1$s:%3$s --public-listener 127.0.0.1:%3$s"
+                        .formatted(host, port + 1, port + 2)
                     : ""))
         .assertSuccess();
     return file;

@@ -9,22 +9,22 @@ import java.util.Objects;
 import java.util.stream.Stream;
 import org.mixvote.common.MalformedDataException;
 import org.mixvote.election.manifest.Manifest;
-import org.mixvote.election.participant.AddressBook;
 import org.mixvote.election.participant.Identity;
 import org.mixvote.election.participant.IdentityFile;
 import org.mixvote.election.participant.NodeAddresses;
 
 /** Builds the addresses file from the addresses that the operators have signed. */
 public final class AddressCollector {
-  private record Entry(Path file, NodeAddresses addresses) {}
+  private record Entry(Path file, IdentityFile content) {}
 
   private AddressCollector() {}
 
   /**
    * Takes {@code identityFiles} in any order, and skips those without addresses or of others than
-   * the manifest's nodes. Names every node whose addresses are missing.
+   * the manifest's nodes. Names every node whose addresses are missing. Returns the replicas, then
+   * the mixers.
    */
-  public static AddressBook collectAddresses(Manifest manifest, List<Path> identityFiles)
+  public static List<IdentityFile> collectAddresses(Manifest manifest, List<Path> identityFiles)
       throws IOException {
     Map<Identity, Entry> entries = new HashMap<>();
     for (Path file : identityFiles) {
@@ -33,15 +33,17 @@ public final class AddressCollector {
       if (addresses == null) {
         continue;
       }
-      Entry earlier = entries.put(content.identity(), new Entry(file, addresses));
-      if (earlier != null && !earlier.addresses().equals(addresses)) {
+      Entry earlier = entries.put(content.identity(), new Entry(file, content));
+      if (earlier != null && !addresses.equals(earlier.content().addresses())) {
         throw new MalformedDataException(
             "%s and %s have different addresses for '%s'; pass only the current file"
                 .formatted(earlier.file(), file, content.identity().name()));
       }
     }
+    List<Identity> nodes =
+        Stream.concat(manifest.getReplicas().stream(), manifest.getMixers().stream()).toList();
     List<String> missingNames =
-        Stream.concat(manifest.getReplicas().stream(), manifest.getMixers().stream())
+        nodes.stream()
             .filter(identity -> !entries.containsKey(identity))
             .map(identity -> "%s '%s'".formatted(identity.role(), identity.name()))
             .toList();
@@ -50,17 +52,6 @@ public final class AddressCollector {
           "no identity file has addresses for %s; each writes one with 'mixvote key identity --node HOST:PORT'"
               .formatted(String.join(", ", missingNames)));
     }
-    return new AddressBook(
-        streamAddresses(manifest.getReplicas(), entries)
-            .map(addresses -> Objects.requireNonNull(addresses.replica()))
-            .toList(),
-        streamAddresses(manifest.getMixers(), entries)
-            .map(addresses -> Objects.requireNonNull(addresses.mixer()))
-            .toList());
-  }
-
-  private static Stream<NodeAddresses> streamAddresses(
-      List<Identity> nodes, Map<Identity, Entry> entries) {
-    return nodes.stream().map(node -> Objects.requireNonNull(entries.get(node)).addresses());
+    return nodes.stream().map(node -> Objects.requireNonNull(entries.get(node)).content()).toList();
   }
 }

@@ -27,6 +27,7 @@ import org.mixvote.cli.ExitStatus;
 import org.mixvote.cli.OutputFiles;
 import org.mixvote.cli.OutputOptions;
 import org.mixvote.election.manifest.Manifest;
+import org.mixvote.election.participant.AddressBook;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -224,8 +225,9 @@ public final class ElectionCommand {
 
     @Override
     void runStep() throws IOException {
-      AddressCollector.collectAddresses(Manifest.read(manifestFile), identityFiles)
-          .write(outputFile);
+      AddressBook.writeSigned(
+          outputFile,
+          AddressCollector.collectAddresses(Manifest.read(manifestFile), identityFiles));
       output.printResult(
           Map.of("addresses_file", outputFile.toString()),
           "Every node has signed its addresses. Publish " + outputFile + ".");

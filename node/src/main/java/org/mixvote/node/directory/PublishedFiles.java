@@ -18,6 +18,7 @@ import org.mixvote.common.MalformedDataException;
 import org.mixvote.common.UrlAuthority;
 import org.mixvote.election.json.DocumentFiles;
 import org.mixvote.election.manifest.Manifest;
+import org.mixvote.election.participant.AddressBook;
 import org.mixvote.election.participant.Role;
 import org.mixvote.math.Point;
 import org.mixvote.transport.VertxFactory;
@@ -29,7 +30,8 @@ import org.mixvote.transport.http.ResponseSizeException;
 
 /**
  * Downloads a node's public files from the directory in which the officials publish them. The
- * election id authenticates the manifest and the roll. Closing deletes the temporary copies.
+ * election id authenticates the manifest and the roll, and each node signs its addresses. Closing
+ * deletes the temporary copies.
  */
 public final class PublishedFiles implements Closeable {
   private static final String ADDRESSES_FILE_NAME = "addresses.json";
@@ -72,6 +74,7 @@ public final class PublishedFiles implements Closeable {
       Path download =
           downloadFile(
               baseUrl, ADDRESSES_FILE_NAME, DocumentFiles.MAXIMUM_BYTE_COUNT, dataDirectory);
+      AddressBook.verifySignatures(download, manifest.getReplicas(), manifest.getMixers());
       DurableFiles.writeFile(addressesFile, Files.readAllBytes(download));
     }
     return new NodeSettings(dataDirectory, electionId, files);
@@ -84,7 +87,7 @@ public final class PublishedFiles implements Closeable {
     }
   }
 
-  /** The addresses file decides where this node listens, and no hash covers it. */
+  /** Signed addresses name no election, so whoever replaces the file could supply former ones. */
   private static boolean isAuthenticUrl(URI url) {
     return UrlAuthority.isHttpUrl(url)
         && ("https".equals(url.getScheme())
