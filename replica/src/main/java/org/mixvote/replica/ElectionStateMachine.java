@@ -18,6 +18,7 @@ import org.mixvote.election.state.ElectionState;
 import org.mixvote.election.state.rejection.RejectionCode;
 import org.mixvote.election.state.time.Schedule;
 import org.mixvote.replica.status.Availability;
+import org.mixvote.tlog.cache.EntrySummary;
 
 /**
  * Runs an {@link ElectionState} as the board's state machine. It does no I/O and starts no thread,
@@ -90,6 +91,17 @@ public final class ElectionStateMachine implements StateMachine {
   public void replay(long firstIndex, List<Entry> entries) {
     state.replayVerifiedEntries(
         extractBytes(entries), entries.stream().map(Entry::getLeafHash).toList());
+    snapshotListener.accept(state.getSnapshot());
+  }
+
+  @Override
+  public byte[] summarizeEntry(Entry entry) {
+    return ElectionState.summarizeEntry(entry.getBytes());
+  }
+
+  @Override
+  public void replaySummaries(long firstIndex, List<EntrySummary> summaries) {
+    state.replaySummaries(summaries);
     snapshotListener.accept(state.getSnapshot());
   }
 

@@ -7,7 +7,10 @@ import java.util.OptionalLong;
 import java.util.function.Consumer;
 import org.mixvote.board.message.CertifiedBlock;
 import org.mixvote.common.Hash;
+import org.mixvote.tlog.cache.CacheSegment;
+import org.mixvote.tlog.cache.EntrySummary;
 import org.mixvote.tlog.checkpoint.CertifiedCheckpoint;
+import org.mixvote.tlog.merkle.MerkleFrontier;
 
 /**
  * The disk of the deterministic core. Each write is atomic and immediately readable. A crash keeps
@@ -35,11 +38,22 @@ public interface BoardStore {
   CertifiedBlock readBlock(long height);
 
   /**
-   * Passes every block to {@code consumer}, in order and on the calling thread, until one is
-   * damaged.
+   * Passes summaries of the first blocks to {@code consumer}, one batch for each block. Call it
+   * before {@link #cacheBlock}. A store need not cache anything.
    */
-  default void readAllBlocks(Consumer<CertifiedBlock> consumer) {
-    for (long height = 0; height < getBlockCount(); height++) {
+  default void replayCachedBlocks(Consumer<CacheSegment> consumer) {}
+
+  /** Offers the next applied block, which ends at {@code end}, for {@link #replayCachedBlocks}. */
+  default void cacheBlock(List<EntrySummary> entries, MerkleFrontier end) {}
+
+  /**
+   * Passes each block to {@code consumer}, in order and on the calling thread, until one is
+   * damaged.
+   *
+   * @param firstHeight the number of blocks that {@link #replayCachedBlocks} has passed on
+   */
+  default void readBlocks(long firstHeight, Consumer<CertifiedBlock> consumer) {
+    for (long height = firstHeight; height < getBlockCount(); height++) {
       consumer.accept(readBlock(height));
     }
   }

@@ -9,7 +9,10 @@ import org.mixvote.board.message.BlockResponse;
 import org.mixvote.board.message.CertifiedBlock;
 import org.mixvote.board.state.StateMachine;
 import org.mixvote.common.Hash;
+import org.mixvote.tlog.cache.CacheSegment;
+import org.mixvote.tlog.cache.EntrySummary;
 import org.mixvote.tlog.checkpoint.CertifiedCheckpoint;
+import org.mixvote.tlog.entry.Tick;
 import org.mixvote.tlog.merkle.MerkleFrontier;
 import org.mixvote.tlog.merkle.MerkleHash;
 
@@ -17,7 +20,7 @@ import org.mixvote.tlog.merkle.MerkleHash;
 public final class Ledger {
   private final ReplicaContext context;
   private final StateMachine stateMachine;
-  private final MerkleFrontier frontier = new MerkleFrontier();
+  private MerkleFrontier frontier = new MerkleFrontier();
   private Hash root = MerkleHash.EMPTY_ROOT;
   private long height;
   private int lastAuthorIndex;
@@ -116,11 +119,27 @@ public final class Ledger {
   private void replayBlocks() {
     long verifiedHeight = context.getStore().getBlockCount() - BlockResponse.MAXIMUM_BLOCK_COUNT;
     long verifiedSize = readCertifiedSizeIfIntact();
+    context.getStore().replayCachedBlocks(this::replaySegment);
+    if (height > 0) {
+      lastAuthorIndex = context.getStore().readBlock(height - 1).block().getAuthorIndex();
+    }
     context
         .getStore()
-        .readAllBlocks(
+        .readBlocks(
+            height,
             decided ->
                 replayBlock(decided.block(), height < verifiedHeight || getSize() < verifiedSize));
+  }
+
+  private void replaySegment(CacheSegment segment) {
+    long firstIndex = getSize();
+    for (List<EntrySummary> block : segment.batches()) {
+      stateMachine.replaySummaries(firstIndex, block);
+      firstIndex += block.size();
+      advanceHeight(Tick.fromEntry(block.getFirst().copyBody()).timeMillis());
+    }
+    frontier = segment.end().frontier().copy();
+    root = frontier.computeRoot();
   }
 
   /** Leaves a damaged record to {@link #verifyCompleteness}, so that it costs no stored block. */
@@ -162,10 +181,23 @@ public final class Ledger {
   private void advanceHead(Block block) {
     block.getEntries().forEach(entry -> frontier.append(entry.getLeafHash()));
     root = frontier.computeRoot();
-    previousTickGapMillis = lastTickGapMillis;
-    lastTickGapMillis = height == 0 ? 0 : block.getTimeMillis() - lastTickMillis;
-    height++;
     lastAuthorIndex = block.getAuthorIndex();
-    lastTickMillis = block.getTimeMillis();
+    advanceHeight(block.getTimeMillis());
+    context
+        .getStore()
+        .cacheBlock(
+            block.getEntries().stream()
+                .map(
+                    entry ->
+                        EntrySummary.of(entry.getLeafHash(), stateMachine.summarizeEntry(entry)))
+                .toList(),
+            frontier.copy());
+  }
+
+  private void advanceHeight(long tickMillis) {
+    previousTickGapMillis = lastTickGapMillis;
+    lastTickGapMillis = height == 0 ? 0 : tickMillis - lastTickMillis;
+    lastTickMillis = tickMillis;
+    height++;
   }
 }

@@ -12,6 +12,8 @@ import org.mixvote.board.state.Entry;
 import org.mixvote.board.state.Rejection;
 import org.mixvote.board.state.Speculation;
 import org.mixvote.board.state.StateMachine;
+import org.mixvote.tlog.cache.EntrySummary;
+import org.mixvote.tlog.entry.LogEntries;
 import org.mixvote.tlog.entry.Tick;
 
 /**
@@ -65,6 +67,21 @@ public final class NonceRateLimiter implements StateMachine {
   public void replay(long firstIndex, List<Entry> entries) {
     delegate.replay(firstIndex, entries);
     recordBlock(entries);
+  }
+
+  @Override
+  public byte[] summarizeEntry(Entry entry) {
+    return delegate.summarizeEntry(entry);
+  }
+
+  @Override
+  public void replaySummaries(long firstIndex, List<EntrySummary> summaries) {
+    delegate.replaySummaries(firstIndex, summaries);
+    recordBlock(
+        summaries.stream()
+            .filter(summary -> summary.getType() < LogEntries.FIRST_APPLICATION_TYPE)
+            .map(summary -> Entry.of(summary.copyBody()))
+            .toList());
   }
 
   private Optional<Rejection> validateNonceRate(Entry entry) {

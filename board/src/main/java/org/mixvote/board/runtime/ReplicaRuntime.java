@@ -10,6 +10,7 @@ import java.util.function.IntFunction;
 import java.util.function.UnaryOperator;
 import org.mixvote.board.core.ReplicaCore;
 import org.mixvote.board.environment.Authenticator;
+import org.mixvote.board.environment.DamagedStoreException;
 import org.mixvote.board.environment.ReplicaContext;
 import org.mixvote.board.environment.ReplicaHost;
 import org.mixvote.board.environment.ReplicaSettings;
@@ -170,7 +171,13 @@ public final class ReplicaRuntime {
     try {
       failure.ifPresent(cause -> LOGGER.error("The board stops after a failure", cause));
       publisher.stop();
-      closeResources();
+      try {
+        if (failure.filter(DamagedStoreException.class::isInstance).isPresent()) {
+          store.deleteCache();
+        }
+      } finally {
+        closeResources();
+      }
     } catch (IOException exception) {
       LOGGER.warn("Cannot close the board's links or store", exception);
     } finally {

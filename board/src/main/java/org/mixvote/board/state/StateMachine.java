@@ -3,6 +3,7 @@ package org.mixvote.board.state;
 import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
+import org.mixvote.tlog.cache.EntrySummary;
 
 /** The deterministic application whose entries the board orders. An exception stops the board. */
 public interface StateMachine {
@@ -29,6 +30,16 @@ public interface StateMachine {
   /** Applies a stored, hash-checked block that has passed {@link #apply}, while the board opens. */
   default void replay(long firstIndex, List<Entry> entries) {
     apply(firstIndex, entries);
+  }
+
+  /** Returns what {@link #replaySummaries} needs of an applied entry. A board entry stays whole. */
+  default byte[] summarizeEntry(Entry entry) {
+    return entry.getBytes();
+  }
+
+  /** Like {@link #replay}, for a block that this replica has summarized after applying it. */
+  default void replaySummaries(long firstIndex, List<EntrySummary> summaries) {
+    replay(firstIndex, summaries.stream().map(summary -> Entry.of(summary.copyBody())).toList());
   }
 
   default DueEntries getDueEntries() {

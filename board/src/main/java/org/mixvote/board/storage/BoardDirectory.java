@@ -54,6 +54,10 @@ final class BoardDirectory implements AutoCloseable {
     return getDatabasePath(path);
   }
 
+  Path getCachePath() {
+    return path.resolve("cache");
+  }
+
   /**
    * Makes the closed database durable. RocksDB syncs only what it writes, not an operator's copy.
    */

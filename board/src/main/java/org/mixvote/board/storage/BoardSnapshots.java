@@ -55,7 +55,7 @@ public final class BoardSnapshots {
     try (BoardDirectory directory = lockExistingDirectory(snapshotDirectory);
         Database database = Database.open(directory.getDatabasePath())) {
       new StoredLog(database)
-          .readAllBlocks(decided -> decided.block().getEntries().forEach(consumer));
+          .readBlocks(0, decided -> decided.block().getEntries().forEach(consumer));
     }
   }
 

@@ -16,8 +16,10 @@ import org.mixvote.board.environment.DamagedStoreException;
 import org.rocksdb.Checkpoint;
 import org.rocksdb.ColumnFamilyDescriptor;
 import org.rocksdb.ColumnFamilyHandle;
+import org.rocksdb.Options;
 import org.rocksdb.RocksDB;
 import org.rocksdb.RocksDBException;
+import org.rocksdb.SstFileReader;
 import org.rocksdb.WALRecoveryMode;
 import org.rocksdb.WriteBatch;
 
@@ -156,13 +158,35 @@ final class Database implements AutoCloseable {
         });
   }
 
-  /** Reads every table file completely. */
+  /** Reads every table file completely, on all cores. */
   void verifyChecksums() {
     executeOperation(
         () -> {
-          rocksDb.verifyChecksum();
+          rocksDb.disableFileDeletions();
+          try (Options tableOptions = new Options(options.databaseOptions, options.columnOptions)) {
+            // Each task returns its failure, so that none runs on after the options are closed.
+            List<RocksDBException> failures =
+                listLiveTables().parallelStream()
+                    .flatMap(table -> findChecksumFailure(tableOptions, table).stream())
+                    .toList();
+            if (!failures.isEmpty()) {
+              throw failures.getFirst();
+            }
+          } finally {
+            rocksDb.enableFileDeletions();
+          }
           return this;
         });
+  }
+
+  private static Optional<RocksDBException> findChecksumFailure(Options tableOptions, Path table) {
+    try (SstFileReader reader = new SstFileReader(tableOptions)) {
+      reader.open(table.toString());
+      reader.verifyChecksum();
+      return Optional.empty();
+    } catch (RocksDBException failure) {
+      return Optional.of(failure);
+    }
   }
 
   @Override

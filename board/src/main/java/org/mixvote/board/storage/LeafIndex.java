@@ -13,7 +13,9 @@ import org.mixvote.common.Hash;
  * separately. Thread-safe.
  */
 final class LeafIndex {
-  private static final int SHARD_BITS = 8;
+  /** A shard of 50,000,000 entries has 256 KiB, so it grows quickly and is no humongous object. */
+  private static final int SHARD_BITS = 12;
+
   private static final int INDEX_BITS = 36;
   private static final long INDEX_MASK = (1L << INDEX_BITS) - 1;
 
@@ -24,10 +26,30 @@ final class LeafIndex {
 
   private final int[] shardSizes = new int[1 << SHARD_BITS];
 
-  synchronized void addEntries(long firstIndex, List<Entry> entries) {
+  /** The length to which a shard first grows, so that indexing a stored log rarely rehashes. */
+  private final int expectedShardLength;
+
+  @SuppressWarnings("UnusedVariable") // Keeps the compiler from removing the loads.
+  private long preloadedSum;
+
+  LeafIndex(long expectedEntryCount) {
+    expectedShardLength =
+        2 * Math.toIntExact(Long.highestOneBit((expectedEntryCount >> SHARD_BITS) * 4 / 3));
+  }
+
+  void addEntries(long firstIndex, List<Entry> entries) {
+    addLeaves(firstIndex, entries.stream().map(Entry::getLeafHash).toList());
+  }
+
+  synchronized void addLeaves(long firstIndex, List<Hash> leafHashes) {
     long endIndex = firstIndex;
-    for (Entry entry : entries) {
-      long key = computeKey(entry.getLeafHash());
+    long[] keys = leafHashes.stream().mapToLong(this::computeKey).toArray();
+    // Reading all slots first lets their cache misses overlap.
+    for (long key : keys) {
+      long[] shard = shards[getShardIndex(key)];
+      preloadedSum += shard[getFirstOffset(shard, getFingerprint(key))];
+    }
+    for (long key : keys) {
       int shardIndex = getShardIndex(key);
       insertSlot(shards[shardIndex], getFingerprint(key) | ++endIndex);
       if (++shardSizes[shardIndex] >= shards[shardIndex].length / 4 * 3) {
@@ -77,8 +99,8 @@ final class LeafIndex {
     shard[offset] = slot;
   }
 
-  private static long[] growShard(long[] shard) {
-    long[] larger = new long[2 * shard.length];
+  private long[] growShard(long[] shard) {
+    long[] larger = new long[Math.max(expectedShardLength, 2 * shard.length)];
     for (long slot : shard) {
       if (slot != 0) {
         insertSlot(larger, slot);

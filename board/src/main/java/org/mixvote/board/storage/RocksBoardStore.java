@@ -15,7 +15,10 @@ import org.mixvote.board.environment.VoteRecord;
 import org.mixvote.board.message.CertifiedBlock;
 import org.mixvote.common.DurableFiles;
 import org.mixvote.common.Hash;
+import org.mixvote.tlog.cache.CacheSegment;
+import org.mixvote.tlog.cache.EntrySummary;
 import org.mixvote.tlog.checkpoint.CertifiedCheckpoint;
+import org.mixvote.tlog.merkle.MerkleFrontier;
 import org.mixvote.tlog.merkle.MerkleProofs;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -32,6 +35,7 @@ public final class RocksBoardStore implements BoardStore, AutoCloseable {
 
   private final BoardDirectory directory;
   private final StoreOwner owner;
+  private final BlockCache cache;
   private final boolean isNew;
   private volatile Contents contents;
 
@@ -39,6 +43,11 @@ public final class RocksBoardStore implements BoardStore, AutoCloseable {
       throws IOException {
     this.directory = directory;
     this.owner = owner;
+    this.cache = new BlockCache(directory.getCachePath(), owner.logId());
+    if (isAdopting) {
+      // Only a hash could vouch for another replica's summaries, and none covers them.
+      cache.deleteFiles();
+    }
     this.isNew = !Files.exists(directory.getDatabasePath());
     try {
       contents =
@@ -125,8 +134,23 @@ public final class RocksBoardStore implements BoardStore, AutoCloseable {
   }
 
   @Override
-  public void readAllBlocks(Consumer<CertifiedBlock> consumer) {
-    getLog().readAllBlocks(consumer);
+  public void replayCachedBlocks(Consumer<CacheSegment> consumer) {
+    cache.replaySegments(getLog(), consumer);
+  }
+
+  @Override
+  public void cacheBlock(List<EntrySummary> entries, MerkleFrontier end) {
+    cache.appendBlock(entries, end);
+  }
+
+  /** Makes the next start read every block, and so find damage that the checksums do not show. */
+  public void deleteCache() throws IOException {
+    cache.deleteFiles();
+  }
+
+  @Override
+  public void readBlocks(long firstHeight, Consumer<CertifiedBlock> consumer) {
+    getLog().readBlocks(firstHeight, consumer);
   }
 
   @Override

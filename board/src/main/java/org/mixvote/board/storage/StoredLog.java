@@ -12,6 +12,7 @@ import org.mixvote.board.state.Entry;
 import org.mixvote.common.ByteReader;
 import org.mixvote.common.Hash;
 import org.mixvote.common.MalformedDataException;
+import org.mixvote.common.Prefetcher;
 import org.mixvote.tlog.merkle.MerkleFrontier;
 import org.mixvote.tlog.merkle.NodeReader;
 
@@ -20,6 +21,8 @@ import org.mixvote.tlog.merkle.NodeReader;
  * readers.
  */
 public final class StoredLog implements NodeReader {
+  private static final int PREFETCHED_BLOCK_COUNT = 16;
+
   private final Database database;
   private final NodeCache nodes;
   private final PageCache pages;
@@ -30,7 +33,7 @@ public final class StoredLog implements NodeReader {
   /** The entries after the last full page. */
   private final List<Entry> tailEntries;
 
-  private final LeafIndex leafIndex = new LeafIndex();
+  private final LeafIndex leafIndex;
   private volatile boolean isIndexed;
   private volatile long blockCount;
   private volatile long size;
@@ -46,6 +49,7 @@ public final class StoredLog implements NodeReader {
         StoredRecords.findRecord(database, StoreKey.BLOCK_COUNT, ByteReader::readUint64).orElse(0L);
     size = blockCount == 0 ? 0 : readHeader(blockCount - 1).getEndIndex();
     isIndexed = size == 0;
+    leafIndex = new LeafIndex(size);
     pages = new PageCache(database);
     frontier =
         MerkleFrontier.load(
@@ -88,10 +92,10 @@ public final class StoredLog implements NodeReader {
         : nodes.readNode(level, index);
   }
 
-  /** The first lookup reads the whole log, unless {@link #readAllBlocks} has done so. */
+  /** The first lookup reads the whole log, unless {@link #readBlocks} has done so. */
   public OptionalLong findIndex(Hash leafHash) {
     if (!isIndexed) {
-      readAllBlocks(_ -> {});
+      readBlocks(0, _ -> {});
     }
     return leafIndex
         .findCandidates(leafHash)
@@ -100,11 +104,35 @@ public final class StoredLog implements NodeReader {
   }
 
   /**
-   * Passes every block to {@code consumer} in order, and builds the index by leaf hash on the way.
+   * Passes the blocks from {@code firstHeight} to {@code consumer} in order, and completes the
+   * index by leaf hash on the way. The earlier blocks must have passed {@link #indexLeaves}.
    */
-  synchronized void readAllBlocks(Consumer<CertifiedBlock> consumer) {
-    BlockPrefetcher.readAllBlocks(blockCount, height -> readBlock(height, !isIndexed), consumer);
+  synchronized void readBlocks(long firstHeight, Consumer<CertifiedBlock> consumer) {
+    long endHeight = blockCount;
+    try (Prefetcher<CertifiedBlock> blocks =
+        new Prefetcher<>(
+            "board-replay",
+            firstHeight,
+            endHeight,
+            PREFETCHED_BLOCK_COUNT,
+            height -> readBlock(height, !isIndexed))) {
+      for (long height = firstHeight; height < endHeight; height++) {
+        consumer.accept(blocks.takeNext());
+      }
+    }
     isIndexed = true;
+  }
+
+  /** Indexes stored entries from {@code firstIndex} that {@link #readBlocks} will skip. */
+  void indexLeaves(long firstIndex, List<Hash> leafHashes) {
+    if (!isIndexed) {
+      leafIndex.addLeaves(firstIndex, leafHashes);
+    }
+  }
+
+  /** Tells whether the first {@code endHeight} blocks exist and have {@code endIndex} entries. */
+  boolean hasBlockEnd(long endHeight, long endIndex) {
+    return endHeight <= blockCount && readHeader(endHeight - 1).getEndIndex() == endIndex;
   }
 
   long getBlockCount() {

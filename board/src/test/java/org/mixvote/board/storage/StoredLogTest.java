@@ -58,7 +58,7 @@ class StoredLogTest {
       assertThatThrownBy(() -> log.readEntry(31))
           .isInstanceOf(DamagedStoreException.class)
           .hasMessageContaining("from index 16 do not match");
-      assertThatThrownBy(() -> log.readAllBlocks(decided -> replayed.add(decided.block())))
+      assertThatThrownBy(() -> log.readBlocks(0, decided -> replayed.add(decided.block())))
           .isInstanceOf(DamagedStoreException.class);
       assertThat(replayed).containsExactly(blocks.getFirst());
     }
@@ -84,7 +84,7 @@ class StoredLogTest {
           (level, index, hash) -> assertThat(log.readNode(level, index)).isEqualTo(hash));
     }
     List<Block> replayed = new ArrayList<>();
-    log.readAllBlocks(decided -> replayed.add(decided.block()));
+    log.readBlocks(0, decided -> replayed.add(decided.block()));
     assertThat(replayed).isEqualTo(blocks);
     long firstIndex = 0;
     for (Block block : blocks) {

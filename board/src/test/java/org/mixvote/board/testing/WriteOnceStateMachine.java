@@ -17,6 +17,7 @@ import org.mixvote.board.state.Entry;
 import org.mixvote.board.state.Rejection;
 import org.mixvote.board.state.Speculation;
 import org.mixvote.board.state.StateMachine;
+import org.mixvote.tlog.cache.EntrySummary;
 
 /** Accepts one entry "key=value" for each key. The value "forged" fails preverification. */
 public final class WriteOnceStateMachine implements StateMachine {
@@ -28,6 +29,7 @@ public final class WriteOnceStateMachine implements StateMachine {
   private final List<Entry> appliedEntries = Collections.synchronizedList(new ArrayList<>());
   private int verifiedBlockCount;
   private OptionalLong transitionTimeMillis = OptionalLong.empty();
+  private int summarizedBlockCount;
 
   public static Entry createEntry(String key, String value) {
     return Entry.of((key + "=" + value).getBytes(UTF_8));
@@ -44,6 +46,10 @@ public final class WriteOnceStateMachine implements StateMachine {
 
   public int getVerifiedBlockCount() {
     return verifiedBlockCount;
+  }
+
+  public int getSummarizedBlockCount() {
+    return summarizedBlockCount;
   }
 
   public List<Entry> getAppliedEntries() {
@@ -95,6 +101,12 @@ public final class WriteOnceStateMachine implements StateMachine {
     entries.stream()
         .filter(entry -> !entry.isBoardEntry())
         .forEach(entry -> assertThat(writtenKeys.add(parseKey(entry))).isTrue());
+  }
+
+  @Override
+  public void replaySummaries(long firstIndex, List<EntrySummary> summaries) {
+    summarizedBlockCount++;
+    StateMachine.super.replaySummaries(firstIndex, summaries);
   }
 
   @Override

@@ -10,6 +10,7 @@ import org.mixvote.common.MalformedDataException;
 import org.mixvote.tlog.BoardPaths;
 import org.mixvote.tlog.LogIdentity;
 import org.mixvote.tlog.LogSegment;
+import org.mixvote.tlog.cache.LogPosition;
 import org.mixvote.tlog.checkpoint.CertifiedCheckpoint;
 import org.mixvote.tlog.checkpoint.ForkException;
 import org.mixvote.tlog.merkle.MerkleFrontier;

@@ -5,15 +5,20 @@ import java.io.InterruptedIOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Optional;
+import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.TimeUnit;
 import org.mixvote.audit.source.TiledLog;
 import org.mixvote.election.manifest.Manifest;
+import org.mixvote.election.manifest.Roll;
 import org.mixvote.election.participant.TrusteeId;
 import org.mixvote.election.state.ElectionSnapshot;
 import org.mixvote.election.state.ElectionState;
 import org.mixvote.election.state.Phase;
+import org.mixvote.tlog.cache.EntrySummary;
+import org.mixvote.tlog.cache.LogPosition;
+import org.mixvote.tlog.cache.VerifiedLogCache;
 import org.mixvote.tlog.checkpoint.CertifiedCheckpoint;
+import org.mixvote.tlog.merkle.MerkleHash;
 import org.mixvote.transport.Futures;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -40,6 +45,7 @@ public final class LogFollower implements AutoCloseable {
   private final Manifest manifest;
   private final TrusteeId self;
   private final VerifiedLogCache cache;
+  private final RollCache rollCache;
   private final Listener listener;
   private final Thread thread =
       Thread.ofPlatform().daemon().name("log-follower").unstarted(this::runUntilClosed);
@@ -51,7 +57,8 @@ public final class LogFollower implements AutoCloseable {
       TrusteeId self,
       Path cacheDirectory,
       Listener listener) {
-    this.cache = new VerifiedLogCache(cacheDirectory, manifest.getLogIdentity());
+    this.cache = new VerifiedLogCache(cacheDirectory, manifest.getElectionId());
+    this.rollCache = new RollCache(cacheDirectory);
     this.source = source;
     this.manifest = manifest;
     this.self = self;
@@ -100,13 +107,14 @@ public final class LogFollower implements AutoCloseable {
   }
 
   private void followLog() throws IOException {
-    ElectionState state =
-        new ElectionState(manifest, retryUntilAvailable(board -> board.readRoll(manifest)));
+    ElectionState state = new ElectionState(manifest, loadRoll());
     LogCursor cursor = new LogCursor(source, manifest.getLogIdentity(), replayCache(state));
     TiledLog.BatchConsumer verification =
         entries -> {
           state.verifyAndApply(entries);
-          cache.appendEntries(entries, cursor.getPosition());
+          state.releaseCredentialsIfClosed();
+          cache.appendEntries(
+              entries.stream().map(LogFollower::summarizeEntry).toList(), cursor.getPosition());
         };
     Phase flushedPhase = state.getSnapshot().getPhase();
     long ballotCount = state.getSnapshot().turnout().ballotCount();
@@ -144,16 +152,29 @@ public final class LogFollower implements AutoCloseable {
     return Duration.ofMillis(mayGetNextLease ? 0 : manifest.getTimeouts().tickIntervalMs() * 3 / 2);
   }
 
-  private LogPosition replayCache(ElectionState state) throws InterruptedIOException {
-    long startNanos = System.nanoTime();
-    LogPosition position = cache.replayEntries(state::replayVerifiedEntries);
-    if (position.frontier().getSize() > 0) {
-      LOGGER.info(
-          "replayed {} verified log entries from the disk in {} ms",
-          position.frontier().getSize(),
-          TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - startNanos));
+  private Roll loadRoll() throws InterruptedIOException {
+    Optional<Roll> cached = rollCache.findRoll(manifest);
+    if (cached.isPresent()) {
+      return cached.get();
     }
-    return position;
+    Roll roll = retryUntilAvailable(board -> board.readRoll(manifest));
+    rollCache.storeRoll(roll);
+    return roll;
+  }
+
+  private LogPosition replayCache(ElectionState state) {
+    return cache.replaySegments(
+        segment -> {
+          if (termination.isDone()) {
+            throw new CancellationException("the follower was closed");
+          }
+          segment.batches().forEach(state::replaySummaries);
+          return true;
+        });
+  }
+
+  private static EntrySummary summarizeEntry(byte[] entry) {
+    return EntrySummary.of(MerkleHash.hashLeaf(entry), ElectionState.summarizeEntry(entry));
   }
 
   /** The board's time is up to one tick old, and the previous pause has made it older still. */

@@ -6,9 +6,12 @@ import java.util.function.Supplier;
 import org.mixvote.common.Hash;
 import org.mixvote.common.MalformedDataException;
 import org.mixvote.common.VerificationException;
+import org.mixvote.election.entry.BallotEntry;
 import org.mixvote.election.entry.ElectionEntry;
+import org.mixvote.election.state.ballots.BallotSummary;
 import org.mixvote.election.state.rejection.RejectedEntryException;
 import org.mixvote.election.state.rejection.Rejection;
+import org.mixvote.tlog.cache.EntrySummary;
 import org.mixvote.tlog.entry.LogEntries;
 import org.mixvote.tlog.entry.RejoinNonce;
 import org.mixvote.tlog.entry.Tick;
@@ -21,6 +24,9 @@ sealed interface DecodedEntry {
   record OfNonce(RejoinNonce nonce) implements DecodedEntry {}
 
   record OfElection(ElectionEntry entry, Hash hash) implements DecodedEntry {}
+
+  /** A ballot that this node has applied at the same log index before. */
+  record OfBallotSummary(BallotSummary ballot, Hash hash) implements DecodedEntry {}
 
   record Invalid(Rejection rejection) implements DecodedEntry {}
 
@@ -37,6 +43,12 @@ sealed interface DecodedEntry {
               case RejoinNonce.TYPE -> new OfNonce(RejoinNonce.fromEntry(entry));
               default -> new OfElection(ElectionEntry.fromEntry(entry), leafHash);
             });
+  }
+
+  static DecodedEntry decodeSummary(EntrySummary summary) {
+    return summary.getType() == BallotEntry.TYPE
+        ? new OfBallotSummary(BallotSummary.decode(summary), summary.getLeafHash())
+        : decode(summary.copyBody(), summary.getLeafHash());
   }
 
   /** Returns the result of {@code step}, or {@link Invalid} if it finds a defect in the entry. */

@@ -5,6 +5,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.function.ToIntFunction;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.mixvote.common.Hash;
@@ -18,10 +19,12 @@ import org.mixvote.election.entry.TrusteeEntry;
 import org.mixvote.election.manifest.Manifest;
 import org.mixvote.election.manifest.Roll;
 import org.mixvote.election.state.ballots.BallotBox;
+import org.mixvote.election.state.ballots.BallotSummary;
 import org.mixvote.election.state.ballots.PackedCredentialTable;
 import org.mixvote.election.state.cascade.Cascade;
 import org.mixvote.election.state.cascade.Lease;
 import org.mixvote.election.state.rejection.Rejection;
+import org.mixvote.tlog.cache.EntrySummary;
 import org.mixvote.tlog.merkle.MerkleHash;
 
 /**
@@ -123,6 +126,44 @@ public final class ElectionState {
             .toList());
   }
 
+  /** Returns the form of the valid {@code entry} that {@link #replaySummaries} needs. */
+  public static byte[] summarizeEntry(byte[] entry) {
+    return BallotEntry.isBallot(entry)
+        ? BallotSummary.of(BallotEntry.fromEntry(entry).ballot()).toBytes()
+        : entry;
+  }
+
+  /**
+   * Applies the summaries of entries that this node has applied at the same log indexes before.
+   * Nothing about a ballot is checked, and an observer receives nothing.
+   */
+  public synchronized void replaySummaries(List<EntrySummary> summaries) {
+    for (int index = 0; index < summaries.size(); index++) {
+      if (index % PRELOAD_ENTRY_COUNT == 0) {
+        preloadCredentials(
+            summaries, index, ElectionState::getRollIndex, /* includesKeys= */ false);
+      }
+      EntrySummary summary = summaries.get(index);
+      if (summary.getType() == BallotEntry.TYPE
+          && credentials.tryRestoreFirstBallot(summary, fold.getLogSize())) {
+        fold.countFirstBallot();
+      } else {
+        applyEntry(DecodedEntry.decodeSummary(summary));
+      }
+    }
+    snapshot = fold.toSnapshot();
+  }
+
+  /**
+   * Once polls have closed, frees the roll and all of each ballot but its ciphertext. Entries and
+   * the cascade's input work as before, but {@link #readCredentials} fails.
+   */
+  public synchronized void releaseCredentialsIfClosed() {
+    if (snapshot.schedule().hasClosed()) {
+      credentials.releaseCastingData();
+    }
+  }
+
   /** Starts a tentative extension of the log, in constant time. */
   public synchronized Speculation beginSpeculation() {
     return new Speculation(this, verifier, createSpeculativeFold());
@@ -187,28 +228,44 @@ public final class ElectionState {
     return (int) entries.stream().takeWhile(entry -> !BallotEntry.isBallot(entry)).count();
   }
 
-  private void preloadCredentials(List<DecodedEntry> entries) {
-    int[] rollIndexes = new int[entries.size()];
-    Arrays.setAll(
-        rollIndexes,
-        index ->
-            entries.get(index) instanceof DecodedEntry.OfElection(BallotEntry entry, Hash _)
-                ? entry.ballot().getRollIndex()
-                : 0);
-    credentials.preloadRows(rollIndexes);
+  private static int getRollIndex(EntrySummary summary) {
+    return summary.getType() == BallotEntry.TYPE ? BallotSummary.readRollIndex(summary) : 0;
+  }
+
+  private static int getRollIndex(DecodedEntry decoded) {
+    return decoded instanceof DecodedEntry.OfElection(BallotEntry entry, Hash _)
+        ? entry.ballot().getRollIndex()
+        : 0;
+  }
+
+  private <T> void preloadCredentials(
+      List<T> entries, int firstIndex, ToIntFunction<T> rollIndexReader, boolean includesKeys) {
+    if (!snapshot.schedule().hasClosed()) {
+      int[] rollIndexes = new int[Math.min(PRELOAD_ENTRY_COUNT, entries.size() - firstIndex)];
+      Arrays.setAll(
+          rollIndexes, index -> rollIndexReader.applyAsInt(entries.get(firstIndex + index)));
+      credentials.preloadRows(rollIndexes, includesKeys);
+    }
+  }
+
+  private void applyEntry(DecodedEntry entry) {
+    Optional<Rejection> rejection = fold.tryApply(entry);
+    if (rejection.isPresent()) {
+      throw new InvalidLogException(fold.getLogSize(), rejection.get());
+    }
   }
 
   private synchronized void applyEntries(List<DecodedEntry> entries) {
+    if (!snapshot.schedule().hasClosed()) {
+      // After a restart, this keeps the work from delaying the first ballot.
+      credentials.indexEphemeralKeys();
+    }
     try {
       for (int index = 0; index < entries.size(); index++) {
         if (index % PRELOAD_ENTRY_COUNT == 0) {
-          preloadCredentials(
-              entries.subList(index, Math.min(entries.size(), index + PRELOAD_ENTRY_COUNT)));
+          preloadCredentials(entries, index, ElectionState::getRollIndex, /* includesKeys= */ true);
         }
-        Optional<Rejection> rejection = fold.tryApply(entries.get(index));
-        if (rejection.isPresent()) {
-          throw new InvalidLogException(fold.toSnapshot().logSize(), rejection.get());
-        }
+        applyEntry(entries.get(index));
         if (observer != null) {
           observer.acceptEntry(
               entries.get(index) instanceof DecodedEntry.OfElection(ElectionEntry entry, Hash _)

@@ -125,7 +125,7 @@ public final class EntryVerifier {
       case DecodedEntry.OfElection(TrusteeEntry entry, Hash _) -> verifyMessage(entry, snapshot);
       case DecodedEntry.OfElection(BallotEntry _, Hash hash) ->
           throw new IllegalArgumentException("ballot " + hash + " must be verified in a batch");
-      case DecodedEntry.OfTick _, DecodedEntry.Invalid _ -> {}
+      case DecodedEntry.OfTick _, DecodedEntry.OfBallotSummary _, DecodedEntry.Invalid _ -> {}
     }
     return decoded;
   }

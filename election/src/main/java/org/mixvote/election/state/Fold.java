@@ -48,6 +48,7 @@ import org.mixvote.election.manifest.Manifest;
 import org.mixvote.election.participant.TrusteeId;
 import org.mixvote.election.result.Outcome;
 import org.mixvote.election.state.ballots.BallotBox;
+import org.mixvote.election.state.ballots.BallotSummary;
 import org.mixvote.election.state.ballots.CascadeInput;
 import org.mixvote.election.state.ballots.LoggedBallot;
 import org.mixvote.election.state.cascade.Cascade;
@@ -126,6 +127,11 @@ final class Fold {
         case DecodedEntry.OfTick(Tick tick) -> applyTick(tick);
         case DecodedEntry.OfNonce _ -> requireFirstTick();
         case DecodedEntry.OfElection(ElectionEntry entry, Hash hash) -> applyEntry(entry, hash);
+        case DecodedEntry.OfBallotSummary(BallotSummary ballot, Hash hash) ->
+            turnout =
+                turnout.withBallot(
+                    ballotBox.restoreBallot(
+                        ballot, new LoggedBallot(hash, logSize), clock.timeMs()));
       }
     } catch (RejectedEntryException exception) {
       return Optional.of(exception.getRejection());
@@ -134,6 +140,16 @@ final class Fold {
     }
     logSize++;
     return Optional.empty();
+  }
+
+  long getLogSize() {
+    return logSize;
+  }
+
+  /** Counts a credential's first ballot that the caller has stored at {@link #getLogSize}. */
+  void countFirstBallot() {
+    turnout = turnout.withBallot(/* isFirstOfCredential= */ true);
+    logSize++;
   }
 
   private void applyTick(Tick tick) {

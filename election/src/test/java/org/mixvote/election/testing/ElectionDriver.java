@@ -13,6 +13,7 @@ import org.mixvote.election.entry.TrusteeEntry;
 import org.mixvote.election.entry.TrusteeMessage;
 import org.mixvote.election.entry.VerdictMessage;
 import org.mixvote.election.manifest.Manifest;
+import org.mixvote.election.manifest.Roll;
 import org.mixvote.election.participant.TrusteeId;
 import org.mixvote.election.state.ElectionSnapshot;
 import org.mixvote.election.state.ElectionState;
@@ -40,10 +41,19 @@ public final class ElectionDriver {
 
   /** Continues from {@code verifiedLog}, the log of another driver. */
   public ElectionDriver(TestElection election, List<byte[]> verifiedLog) {
+    this(election, election.getRoll(), verifiedLog);
+  }
+
+  /** Starts a log for an election whose manifest names {@code roll} instead of its own. */
+  public ElectionDriver(TestElection election, Roll roll) {
+    this(election, roll, List.of());
+  }
+
+  private ElectionDriver(TestElection election, Roll roll, List<byte[]> verifiedLog) {
     this.election = election;
     manifest = election.getManifest();
     placeholders = new PlaceholderMessages(election);
-    state = new ElectionState(manifest, election.getRoll());
+    state = new ElectionState(manifest, roll);
     state.replayVerifiedEntries(verifiedLog);
     log.addAll(verifiedLog);
     if (log.isEmpty()) {

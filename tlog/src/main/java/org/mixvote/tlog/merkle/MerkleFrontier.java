@@ -2,6 +2,8 @@ package org.mixvote.tlog.merkle;
 
 import java.util.ArrayList;
 import java.util.List;
+import org.mixvote.common.ByteReader;
+import org.mixvote.common.ByteWriter;
 import org.mixvote.common.Hash;
 
 /** The right edge of a Merkle tree: enough to append leaves and compute roots. Not thread-safe. */
@@ -37,6 +39,15 @@ public final class MerkleFrontier {
       offset += 1L << level;
     }
     return new MerkleFrontier(roots, end - start);
+  }
+
+  public static MerkleFrontier decode(ByteReader reader) {
+    return load((_, _) -> reader.readHash(), reader.readUint64());
+  }
+
+  public void encode(ByteWriter writer) {
+    writer.writeUint64(size);
+    subtreeRoots.forEach(writer::writeHash);
   }
 
   public MerkleFrontier copy() {

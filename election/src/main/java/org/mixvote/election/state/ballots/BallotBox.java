@@ -36,7 +36,7 @@ public final class BallotBox {
 
   private final Manifest manifest;
   private final CredentialTable credentials;
-  private final ByteStringSet ephemeralKeys;
+  private final ByteStringSet replacedEphemeralKeys;
   private final ByteStringSet replacedHashes;
   private final ByteStringSet revokedKeys;
   private RollChanges rollChanges;
@@ -44,13 +44,13 @@ public final class BallotBox {
   private BallotBox(
       Manifest manifest,
       CredentialTable credentials,
-      ByteStringSet ephemeralKeys,
+      ByteStringSet replacedEphemeralKeys,
       ByteStringSet replacedHashes,
       ByteStringSet revokedKeys,
       RollChanges rollChanges) {
     this.manifest = manifest;
     this.credentials = credentials;
-    this.ephemeralKeys = ephemeralKeys;
+    this.replacedEphemeralKeys = replacedEphemeralKeys;
     this.replacedHashes = replacedHashes;
     this.revokedKeys = revokedKeys;
     this.rollChanges = rollChanges;
@@ -71,7 +71,7 @@ public final class BallotBox {
     return new BallotBox(
         manifest,
         new OverlayCredentialTable(credentials),
-        ephemeralKeys.createOverlay(),
+        replacedEphemeralKeys.createOverlay(),
         replacedHashes.createOverlay(),
         revokedKeys.createOverlay(),
         rollChanges);
@@ -91,7 +91,7 @@ public final class BallotBox {
 
   /** Returns a view of the current ballots. The box must not change afterwards. */
   public CascadeInput createCascadeInput(int voterCount) {
-    return new CascadeInput(credentials, voterCount);
+    return new CascadeInput(credentials, manifest.getRollSize(), voterCount);
   }
 
   /** Makes a verified ballot current, and tells whether it is its credential's first. */
@@ -104,22 +104,38 @@ public final class BallotBox {
     requireReplacedHash(rollIndex, ballot.getReplacedBallotHash(), currentHash);
     byte[] ephemeralKey = ballot.getEphemeralKeyBytes();
     rejectIf(
-        ephemeralKeys.contains(ephemeralKey),
+        credentials.hasEphemeralKey(ephemeralKey) || replacedEphemeralKeys.contains(ephemeralKey),
         REUSED_EPHEMERAL_KEY,
         () ->
             "the ballot of roll index " + rollIndex + " has the ephemeral key of a logged ballot");
-    long refillTimeMs =
-        current.isEmpty() ? 0 : chargeRevote(rollIndex, current.get().refillTimeMs(), timeMs);
+    return recordBallot(BallotSummary.of(ballot), current, logged, timeMs);
+  }
 
-    ephemeralKeys.add(ephemeralKey);
-    currentHash.ifPresent(hash -> replacedHashes.add(hash.toBytes()));
+  /** Repeats an {@link #addBallot} that has succeeded at this state, without its checks. */
+  public boolean restoreBallot(BallotSummary ballot, LoggedBallot logged, long timeMs) {
+    return recordBallot(ballot, credentials.findBallot(ballot.rollIndex()), logged, timeMs);
+  }
+
+  private boolean recordBallot(
+      BallotSummary ballot,
+      Optional<CredentialTable.BallotRow> current,
+      LoggedBallot logged,
+      long timeMs) {
+    int rollIndex = ballot.rollIndex();
+    long refillTimeMs = 0;
+    if (current.isPresent()) {
+      refillTimeMs = chargeRevote(rollIndex, current.get().refillTimeMs(), timeMs);
+      replacedEphemeralKeys.add(current.get().getEphemeralKeyBytes());
+      replacedHashes.add(current.get().ballot().ballotHash().toBytes());
+    }
     credentials.putBallot(
-        rollIndex,
-        new CredentialTable.BallotRow(logged, ballot.getCiphertextBytes(), refillTimeMs));
-    if (key.reissueCount() > 0) {
+        rollIndex, new CredentialTable.BallotRow(logged, ballot.ciphertextBytes(), refillTimeMs));
+    Optional<CredentialTable.KeyRow> key = credentials.findChangedKey(rollIndex);
+    if (key.isPresent() && key.get().reissueCount() > 0) {
       rollChanges =
           rollChanges.withBallotAfterReissue(
-              current.isPresent() && current.get().ballot().logIndex() < key.reissueLogIndex());
+              current.isPresent()
+                  && current.get().ballot().logIndex() < key.get().reissueLogIndex());
     }
     return current.isEmpty();
   }

@@ -1,8 +1,11 @@
 package org.mixvote.election.state.ballots;
 
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
+import java.util.TreeSet;
 import org.mixvote.math.Point;
 
 /** Keeps its own writes and reads everything else from a base table, which it never changes. */
@@ -10,6 +13,7 @@ final class OverlayCredentialTable implements CredentialTable {
   private final CredentialTable base;
   private final Map<Integer, KeyRow> keys = new HashMap<>();
   private final Map<Integer, BallotRow> ballots = new HashMap<>();
+  private final Set<byte[]> ephemeralKeys = new TreeSet<>(Arrays::compare);
 
   OverlayCredentialTable(CredentialTable base) {
     this.base = base;
@@ -19,6 +23,11 @@ final class OverlayCredentialTable implements CredentialTable {
   public KeyRow getKey(int rollIndex) {
     KeyRow row = keys.get(rollIndex);
     return row != null ? row : base.getKey(rollIndex);
+  }
+
+  @Override
+  public Optional<KeyRow> findChangedKey(int rollIndex) {
+    return Optional.ofNullable(keys.get(rollIndex)).or(() -> base.findChangedKey(rollIndex));
   }
 
   @Override
@@ -32,6 +41,11 @@ final class OverlayCredentialTable implements CredentialTable {
   }
 
   @Override
+  public boolean hasEphemeralKey(byte[] key) {
+    return ephemeralKeys.contains(key) || base.hasEphemeralKey(key);
+  }
+
+  @Override
   public Optional<BallotRow> findBallot(int rollIndex) {
     BallotRow row = ballots.get(rollIndex);
     return row != null ? Optional.of(row) : base.findBallot(rollIndex);
@@ -40,19 +54,17 @@ final class OverlayCredentialTable implements CredentialTable {
   @Override
   public void putBallot(int rollIndex, BallotRow row) {
     ballots.put(rollIndex, row);
+    ephemeralKeys.add(row.getEphemeralKeyBytes());
   }
 
   @Override
-  public void copyPoint(int rollIndex, int pointIndex, byte[] target, int targetOffset) {
-    BallotRow row = ballots.get(rollIndex);
-    if (row == null) {
-      base.copyPoint(rollIndex, pointIndex, target, targetOffset);
-    } else {
+  public void copyPoints(int[] rollIndexes, int pointIndex, byte[] target, int targetOffset) {
+    for (int index = 0; index < rollIndexes.length; index++) {
       System.arraycopy(
-          row.ciphertextBytes(),
+          findBallot(rollIndexes[index]).orElseThrow().ciphertextBytes(),
           pointIndex * Point.BYTE_COUNT,
           target,
-          targetOffset,
+          targetOffset + index * Point.BYTE_COUNT,
           Point.BYTE_COUNT);
     }
   }

@@ -1,117 +1,158 @@
 package org.mixvote.election.state.ballots;
 
-import java.nio.ByteBuffer;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Optional;
-import org.mixvote.common.Hash;
+import org.jspecify.annotations.Nullable;
 import org.mixvote.election.manifest.Roll;
 import org.mixvote.math.Point;
+import org.mixvote.tlog.cache.EntrySummary;
 
-/** The applied credentials, in arrays: 114 bytes each beside the roll, and no object per ballot. */
+/**
+ * The applied credentials, with no object per ballot: 39 bytes for each roll index, its key
+ * included, and 110 more for each that has voted.
+ */
 public final class PackedCredentialTable implements CredentialTable {
-  private static final int CIPHERTEXT_BYTE_COUNT = 2 * Point.BYTE_COUNT;
+  /** What the cascade's input does not need. */
+  private record CastingData(
+      Roll roll,
+      Map<Integer, KeyRow> changedKeys,
+      BallotMetadata metadata,
+      EphemeralKeyIndex ephemeralKeys) {}
 
-  /** Log index 0 is a tick, so a zeroed row has no ballot. */
-  private static final long NO_BALLOT = 0;
-
-  // Row layout: log index, refill time, ballot hash, ciphertext.
-  private static final int REFILL_TIME_OFFSET = Long.BYTES;
-  private static final int HASH_OFFSET = REFILL_TIME_OFFSET + Long.BYTES;
-  private static final int CIPHERTEXT_OFFSET = HASH_OFFSET + Hash.BYTE_COUNT;
-  private static final int ROW_BYTE_COUNT = CIPHERTEXT_OFFSET + CIPHERTEXT_BYTE_COUNT;
-  private static final int ROWS_PER_PAGE = 1 << 20;
-
-  private final Roll roll;
-  private final Map<Integer, KeyRow> changedKeys = new HashMap<>();
-  private final ByteBuffer[] pages;
+  private final CurrentCiphertexts ciphertexts;
+  private @Nullable CastingData castingData;
 
   @SuppressWarnings("UnusedVariable") // Keeps the compiler from removing the loads.
   private int preloadedSum;
 
   public PackedCredentialTable(Roll roll) {
-    this.roll = roll;
-    pages = new ByteBuffer[Math.ceilDiv(roll.getSize(), ROWS_PER_PAGE)];
-    for (int index = 0; index < pages.length; index++) {
-      int rowCount = Math.min(ROWS_PER_PAGE, roll.getSize() - index * ROWS_PER_PAGE);
-      pages[index] = ByteBuffer.allocate(rowCount * ROW_BYTE_COUNT);
-    }
+    ciphertexts = new CurrentCiphertexts(roll.getSize());
+    castingData =
+        new CastingData(
+            roll,
+            new HashMap<>(),
+            new BallotMetadata(roll.getSize()),
+            new EphemeralKeyIndex(ciphertexts, roll.getSize()));
   }
 
   @Override
   public KeyRow getKey(int rollIndex) {
-    KeyRow changed = changedKeys.get(rollIndex);
-    return changed != null
-        ? changed
-        : new KeyRow(roll.getKeyBytes(rollIndex), 0, 0, Optional.empty());
+    return findChangedKey(rollIndex)
+        .orElseGet(
+            () ->
+                new KeyRow(getCastingData().roll().getKeyBytes(rollIndex), 0, 0, Optional.empty()));
+  }
+
+  @Override
+  public Optional<KeyRow> findChangedKey(int rollIndex) {
+    return Optional.ofNullable(getCastingData().changedKeys().get(rollIndex));
   }
 
   @Override
   public void putKey(int rollIndex, KeyRow row) {
-    changedKeys.put(rollIndex, row);
+    getCastingData().changedKeys().put(rollIndex, row);
   }
 
   @Override
   public boolean hasBallot(int rollIndex) {
-    return getPage(rollIndex).getLong(getOffset(rollIndex)) != NO_BALLOT;
+    return ciphertexts.findRow(rollIndex) != CurrentCiphertexts.NO_ROW;
+  }
+
+  @Override
+  public boolean hasEphemeralKey(byte[] key) {
+    return getCastingData().ephemeralKeys().containsKey(key);
   }
 
   @Override
   public Optional<BallotRow> findBallot(int rollIndex) {
-    if (!hasBallot(rollIndex)) {
+    int row = ciphertexts.findRow(rollIndex);
+    if (row == CurrentCiphertexts.NO_ROW) {
       return Optional.empty();
     }
-    ByteBuffer page = getPage(rollIndex);
-    int offset = getOffset(rollIndex);
-    byte[] hash = new byte[Hash.BYTE_COUNT];
-    byte[] ciphertext = new byte[CIPHERTEXT_BYTE_COUNT];
-    page.get(offset + HASH_OFFSET, hash).get(offset + CIPHERTEXT_OFFSET, ciphertext);
-    LoggedBallot ballot = new LoggedBallot(Hash.fromBytes(hash), page.getLong(offset));
+    BallotMetadata metadata = getCastingData().metadata();
     return Optional.of(
-        new BallotRow(ballot, ciphertext, page.getLong(offset + REFILL_TIME_OFFSET)));
+        new BallotRow(
+            metadata.readBallot(row),
+            ciphertexts.readCiphertext(row),
+            metadata.readRefillTimeMs(row)));
   }
 
   @Override
-  public void putBallot(int rollIndex, BallotRow row) {
-    int offset = getOffset(rollIndex);
-    getPage(rollIndex)
-        .putLong(offset, row.ballot().logIndex())
-        .putLong(offset + REFILL_TIME_OFFSET, row.refillTimeMs())
-        .put(offset + HASH_OFFSET, row.ballot().ballotHash().toBytes())
-        .put(offset + CIPHERTEXT_OFFSET, row.ciphertextBytes());
+  public void putBallot(int rollIndex, BallotRow ballot) {
+    CastingData data = getCastingData();
+    int row = hasBallot(rollIndex) ? ciphertexts.findRow(rollIndex) : ciphertexts.addRow(rollIndex);
+    data.metadata()
+        .writeRow(
+            row,
+            ballot.ballot().ballotHash().toBytes(),
+            0,
+            ballot.ballot().logIndex(),
+            ballot.refillTimeMs());
+    data.ephemeralKeys().writeCiphertext(row, ballot.ciphertextBytes());
   }
 
   @Override
-  public void copyPoint(int rollIndex, int pointIndex, byte[] target, int targetOffset) {
-    int offset = getOffset(rollIndex) + CIPHERTEXT_OFFSET + pointIndex * Point.BYTE_COUNT;
-    getPage(rollIndex).get(offset, target, targetOffset, Point.BYTE_COUNT);
+  public void copyPoints(int[] rollIndexes, int pointIndex, byte[] target, int targetOffset) {
+    ciphertexts.copyPoints(rollIndexes, pointIndex, target, targetOffset);
+  }
+
+  /**
+   * Stores a summarized ballot without allocating, if that changes nothing but its own row: it is
+   * the first ballot of the roll's own key. Otherwise returns false.
+   */
+  public boolean tryRestoreFirstBallot(EntrySummary summary, long logIndex) {
+    int rollIndex = BallotSummary.readRollIndex(summary);
+    CastingData data = getCastingData();
+    if (hasBallot(rollIndex) || data.changedKeys().containsKey(rollIndex)) {
+      return false;
+    }
+    int row = ciphertexts.addRow(rollIndex);
+    ciphertexts.writeCiphertext(row, summary.array(), BallotSummary.getCiphertextOffset(summary));
+    data.metadata().writeRow(row, summary.array(), summary.hashOffset(), logIndex, 0);
+    return true;
+  }
+
+  /** Does the work that restored ballots have left for the next {@link #hasEphemeralKey}. */
+  public void indexEphemeralKeys() {
+    getCastingData().ephemeralKeys().linkNewRows();
+  }
+
+  /** Keeps only what {@link #hasBallot} and {@link #copyPoints} need. */
+  public void releaseCastingData() {
+    castingData = null;
   }
 
   /**
    * Reads the cache lines of these credentials in one loop, in which their misses overlap. The
    * rules would wait for each in turn, which took nearly half the time of a replay.
    */
-  public void preloadRows(int[] rollIndexes) {
+  public void preloadRows(int[] rollIndexes, boolean includesKeys) {
+    Roll roll = getCastingData().roll();
+    int rollSize = roll.getSize();
     int sum = 0;
     for (int rollIndex : rollIndexes) {
-      if (rollIndex < roll.getSize()) {
-        ByteBuffer page = getPage(rollIndex);
-        int offset = getOffset(rollIndex);
-        sum +=
-            page.get(offset)
-                + page.get(offset + ROW_BYTE_COUNT / 2)
-                + page.get(offset + ROW_BYTE_COUNT - 1);
-        sum += roll.getKeyByte(rollIndex, 0) + roll.getKeyByte(rollIndex, Point.BYTE_COUNT - 1);
+      if (rollIndex < rollSize) {
+        sum += ciphertexts.findRow(rollIndex);
+        if (includesKeys) {
+          sum += roll.getKeyByte(rollIndex, 0) + roll.getKeyByte(rollIndex, Point.BYTE_COUNT - 1);
+        }
+      }
+    }
+    BallotMetadata metadata = getCastingData().metadata();
+    for (int rollIndex : rollIndexes) {
+      if (rollIndex < rollSize && hasBallot(rollIndex)) {
+        int row = ciphertexts.findRow(rollIndex);
+        sum += ciphertexts.preloadRow(row) + metadata.preloadRow(row);
       }
     }
     preloadedSum = sum;
   }
 
-  private ByteBuffer getPage(int rollIndex) {
-    return pages[rollIndex / ROWS_PER_PAGE];
-  }
-
-  private static int getOffset(int rollIndex) {
-    return (rollIndex % ROWS_PER_PAGE) * ROW_BYTE_COUNT;
+  private CastingData getCastingData() {
+    if (castingData == null) {
+      throw new IllegalStateException("the credentials were released after the close");
+    }
+    return castingData;
   }
 }

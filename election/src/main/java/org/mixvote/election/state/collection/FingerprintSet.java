@@ -3,7 +3,9 @@ package org.mixvote.election.state.collection;
 import java.nio.ByteBuffer;
 import java.security.MessageDigest;
 import java.security.SecureRandom;
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.mixvote.common.Hash;
 
@@ -18,6 +20,7 @@ import org.mixvote.common.Hash;
 public final class FingerprintSet implements ByteStringSet {
   private static final int SHARD_COUNT = 256;
   private static final int INITIAL_SHARD_LENGTH = 8;
+  private static final int MAXIMUM_PENDING_COUNT = 128;
 
   private final MessageDigest digest = Hash.createDigest();
   private final byte[] salt = new byte[16];
@@ -26,6 +29,11 @@ public final class FingerprintSet implements ByteStringSet {
   private final long[][] shards = new long[SHARD_COUNT][INITIAL_SHARD_LENGTH];
 
   private final int[] shardSizes = new int[SHARD_COUNT];
+  private final List<Fingerprint> pendingFingerprints = new ArrayList<>();
+
+  @SuppressWarnings("UnusedVariable") // Keeps the compiler from removing the loads.
+  private long preloadedSum;
+
   private byte[] lastValue = {};
   private @Nullable Fingerprint lastFingerprint;
 
@@ -41,6 +49,7 @@ public final class FingerprintSet implements ByteStringSet {
 
   @Override
   public boolean contains(byte[] value) {
+    insertPendingFingerprints();
     Fingerprint fingerprint = computeFingerprint(value);
     long[] shard = shards[fingerprint.getShardIndex()];
     return shard[findSlot(shard, fingerprint) + 1] != 0;
@@ -48,7 +57,23 @@ public final class FingerprintSet implements ByteStringSet {
 
   @Override
   public void add(byte[] value) {
-    Fingerprint fingerprint = computeFingerprint(value);
+    pendingFingerprints.add(computeFingerprint(value));
+    if (pendingFingerprints.size() == MAXIMUM_PENDING_COUNT) {
+      insertPendingFingerprints();
+    }
+  }
+
+  /** A restart only adds. Reading all slots first lets their cache misses overlap. */
+  private void insertPendingFingerprints() {
+    for (Fingerprint fingerprint : pendingFingerprints) {
+      long[] shard = shards[fingerprint.getShardIndex()];
+      preloadedSum += shard[(int) (fingerprint.first() & (shard.length - 2))];
+    }
+    pendingFingerprints.forEach(this::addFingerprint);
+    pendingFingerprints.clear();
+  }
+
+  private void addFingerprint(Fingerprint fingerprint) {
     int shardIndex = fingerprint.getShardIndex();
     long[] shard = shards[shardIndex];
     if (insertFingerprint(shard, fingerprint)) {

@@ -1,4 +1,4 @@
-package org.mixvote.client.board;
+package org.mixvote.tlog.cache;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -10,17 +10,16 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
-import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.mixvote.election.testing.MemoryTree;
-import org.mixvote.election.testing.TestElection;
+import org.mixvote.common.Hash;
+import org.mixvote.tlog.checkpoint.CertifiedCheckpoint;
+import org.mixvote.tlog.checkpoint.Checkpoint;
 import org.mixvote.tlog.merkle.MerkleFrontier;
 import org.mixvote.tlog.merkle.MerkleHash;
 
 class VerifiedLogCacheTest {
-  private static final TestElection ELECTION =
-      new TestElection(1, 1, 1, builder -> builder.setMinimumBallotCount(1));
+  private static final Hash LOG_ID = Hash.compute();
   private static final List<String> ENTRIES = List.of("first", "second", "third");
 
   @TempDir private Path directory;
@@ -53,6 +52,24 @@ class VerifiedLogCacheTest {
   }
 
   @Test
+  void cacheOfAnotherLogIsNotReplayed() throws IOException {
+    resumeAndComplete(directory);
+
+    assertThat(replayEntries(new VerifiedLogCache(directory, Hash.compute(new byte[1])))).isEmpty();
+  }
+
+  @Test
+  void refusedSegmentEndsTheReplayAtItsStart() throws IOException {
+    resumeAndComplete(directory);
+
+    LogPosition end =
+        openCache(directory).replaySegments(segment -> segment.end().frontier().getSize() != 2);
+
+    assertThat(end.frontier().getSize()).isOne();
+    assertThat(end.checkpoint().orElseThrow().getRoot()).isEqualTo(end.frontier().computeRoot());
+  }
+
+  @Test
   void unwritableDirectoryOnlyLeavesTheCacheEmpty() throws IOException {
     Path regularFile = Files.createFile(directory.resolve("file"));
 
@@ -65,17 +82,15 @@ class VerifiedLogCacheTest {
   private static List<String> resumeAndComplete(Path cacheDirectory) throws IOException {
     VerifiedLogCache cache = openCache(cacheDirectory);
     List<String> replayedEntries = replayEntries(cache);
-    MemoryTree tree = new MemoryTree();
     MerkleFrontier frontier = new MerkleFrontier();
     for (String text : ENTRIES) {
       byte[] entry = text.getBytes(StandardCharsets.UTF_8);
-      tree.append(MerkleHash.hashLeaf(entry));
       frontier.append(MerkleHash.hashLeaf(entry));
       if (!replayedEntries.contains(text)) {
+        Checkpoint head = new Checkpoint(LOG_ID, frontier.getSize(), frontier.computeRoot());
         LogPosition end =
-            new LogPosition(
-                frontier.copy(), Optional.of(ELECTION.certifyTree(tree, IntStream.of(0))));
-        cache.appendEntries(List.of(entry), end);
+            new LogPosition(frontier.copy(), Optional.of(new CertifiedCheckpoint(head, List.of())));
+        cache.appendEntries(List.of(EntrySummary.of(MerkleHash.hashLeaf(entry), entry)), end);
         cache.flushEntries(end);
       }
     }
@@ -84,13 +99,18 @@ class VerifiedLogCacheTest {
 
   private static List<String> replayEntries(VerifiedLogCache cache) throws IOException {
     List<String> texts = new ArrayList<>();
-    cache.replayEntries(
-        (entries, _) ->
-            entries.forEach(entry -> texts.add(new String(entry, StandardCharsets.UTF_8))));
+    cache.replaySegments(
+        segment -> {
+          segment.batches().stream()
+              .flatMap(List::stream)
+              .forEach(
+                  summary -> texts.add(new String(summary.copyBody(), StandardCharsets.UTF_8)));
+          return true;
+        });
     return texts;
   }
 
   private static VerifiedLogCache openCache(Path cacheDirectory) {
-    return new VerifiedLogCache(cacheDirectory, ELECTION.getManifest().getLogIdentity());
+    return new VerifiedLogCache(cacheDirectory, LOG_ID);
   }
 }
