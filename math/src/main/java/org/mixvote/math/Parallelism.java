@@ -3,6 +3,7 @@ package org.mixvote.math;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.function.Function;
 import java.util.function.IntConsumer;
 import java.util.function.IntFunction;
 import java.util.function.Supplier;
@@ -21,6 +22,9 @@ public final class Parallelism {
   public static final int MAXIMUM_THREAD_COUNT = 1024;
 
   private static final int RANGES_PER_THREAD = 16;
+
+  /** Each segment in progress keeps one worker from more urgent loops. */
+  private static final int THREADS_PER_SEGMENT = 16;
 
   /** Work on the indexes from {@code from}, inclusive, to {@code to}, exclusive. */
   @FunctionalInterface
@@ -66,6 +70,31 @@ public final class Parallelism {
    */
   public static void runConcurrently(Runnable action, Runnable blockingAction) {
     WorkerPool.runConcurrently(action, blockingAction);
+  }
+
+  /**
+   * Calls {@code producer}, which may wait for input, for each index in this thread and in order.
+   * Meanwhile the workers start the tasks that it has returned, at most {@code depth} at a time.
+   * With two, they find work while the last part of a task ends.
+   */
+  public static void runPipeline(int count, int depth, IntFunction<Runnable> producer) {
+    WorkerPool.runPipeline(count, depth, producer);
+  }
+
+  /**
+   * Returns the results of long tasks that are parallel by themselves. {@code reader} prepares them
+   * in this thread and in order. On many threads they overlap, which hides their serial parts.
+   */
+  public static <S, T> List<T> mapSegments(List<S> segments, Function<S, Supplier<T>> reader) {
+    List<T> results = new ArrayList<>(Collections.nCopies(segments.size(), null));
+    runPipeline(
+        segments.size(),
+        getThreadCount() / THREADS_PER_SEGMENT,
+        index -> {
+          Supplier<T> task = reader.apply(segments.get(index));
+          return () -> results.set(index, task.get());
+        });
+    return results;
   }
 
   /** Makes the current thread ask {@code priority} before each of its later outermost loops. */

@@ -4,6 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
@@ -13,6 +15,7 @@ import java.util.concurrent.Phaser;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicIntegerArray;
+import java.util.function.IntFunction;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -77,6 +80,50 @@ class ParallelismTest extends MultiThreadedTestBase {
                 }),
         loopStarted::acquireUninterruptibly);
     assertThat(threads).hasSize(threadCount).contains(Thread.currentThread());
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1, 3})
+  void pipelineProducesInOrderAndBoundsItsUnfinishedTasks(int depth) {
+    Thread caller = Thread.currentThread();
+    List<Integer> producedIndexes = new ArrayList<>();
+    AtomicIntegerArray runCounts = new AtomicIntegerArray(50);
+
+    Parallelism.runPipeline(
+        runCounts.length(),
+        depth,
+        index -> {
+          assertThat(Thread.currentThread()).isEqualTo(caller);
+          producedIndexes.add(index);
+          return () -> {
+            assertThat(
+                    IntStream.rangeClosed(0, index - Math.max(1, depth)).map(runCounts::get).sum())
+                .isEqualTo(Math.max(0, index + 1 - Math.max(1, depth)));
+            Parallelism.forEachIndex(10, _ -> Thread.yield());
+            runCounts.incrementAndGet(index);
+          };
+        });
+
+    assertThat(producedIndexes).isSorted().hasSize(runCounts.length());
+    assertThat(IntStream.range(0, runCounts.length()).map(runCounts::get)).containsOnly(1);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1, 3})
+  void pipelineThrowsTheFailureOfTheLowestIndex(int depth) {
+    IntFunction<Runnable> producer =
+        index -> {
+          if (index == 4) {
+            throw new IllegalStateException("read 4");
+          }
+          return () -> {
+            if (index >= 2) {
+              throw new IllegalStateException("task " + index);
+            }
+          };
+        };
+
+    assertThatThrownBy(() -> Parallelism.runPipeline(10, depth, producer)).hasMessage("task 2");
   }
 
   @Test

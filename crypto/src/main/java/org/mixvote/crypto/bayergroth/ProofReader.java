@@ -8,6 +8,7 @@ import org.mixvote.common.MalformedDataException;
 import org.mixvote.crypto.elgamal.Ciphertext;
 import org.mixvote.crypto.records.IndexRange;
 import org.mixvote.crypto.records.RecordSource;
+import org.mixvote.math.Parallelism;
 import org.mixvote.math.Point;
 import org.mixvote.math.PointArray;
 import org.mixvote.math.Scalar;
@@ -75,9 +76,15 @@ final class ProofReader {
   /** Reads {@code kF}, which follows the last challenge and may be too long for one array. */
   ScalarArray readLongVector(int size) {
     ScalarArray vector = ScalarArray.allocate(size);
-    for (IndexRange batch : IndexRange.splitIntoBatches(size)) {
-      batch.slice(vector).decode(readBytes(batch.size() * Scalar.BYTE_COUNT), 0, Scalar.BYTE_COUNT);
-    }
+    List<IndexRange> ranges = IndexRange.splitIntoBatches(size);
+    Parallelism.runPipeline(
+        ranges.size(),
+        /* depth= */ 2,
+        index -> {
+          IndexRange range = ranges.get(index);
+          byte[] bytes = readBytes(range.size() * Scalar.BYTE_COUNT);
+          return () -> range.slice(vector).decode(bytes, 0, Scalar.BYTE_COUNT);
+        });
     return vector;
   }
 

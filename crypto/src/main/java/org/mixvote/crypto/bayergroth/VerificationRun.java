@@ -104,18 +104,25 @@ public final class VerificationRun {
       @Nullable ListEquation nextEquation) {
     Function<IndexRange, CiphertextList> reader =
         encodingCheck.openList(list, parameters.dimensions());
-    Ciphertext sum = Ciphertext.IDENTITY;
-    for (IndexRange segment : parameters.splitList()) {
-      ScalarArray scalars = ScalarArray.allocate(segment.size());
-      if (lastStep != null) {
-        lastStep.equation().addOutputScalars(segment, scalars);
-      }
-      if (nextEquation != null) {
-        nextEquation.addInputScalars(segment, scalars);
-      }
-      sum = sum.add(reader.apply(segment).sumProducts(scalars));
+    return Parallelism.<IndexRange, Ciphertext>mapSegments(
+            parameters.splitList(),
+            segment -> {
+              CiphertextList ciphertexts = reader.apply(segment);
+              return () -> ciphertexts.sumProducts(computeScalars(segment, nextEquation));
+            })
+        .stream()
+        .reduce(Ciphertext.IDENTITY, Ciphertext::add);
+  }
+
+  private ScalarArray computeScalars(IndexRange segment, @Nullable ListEquation nextEquation) {
+    ScalarArray scalars = ScalarArray.allocate(segment.size());
+    if (lastStep != null) {
+      lastStep.equation().addOutputScalars(segment, scalars);
     }
-    return sum;
+    if (nextEquation != null) {
+      nextEquation.addInputScalars(segment, scalars);
+    }
+    return scalars;
   }
 
   private static void requireConsecutive(StepStatement previous, StepStatement next) {

@@ -18,9 +18,10 @@ record EncodedList(RecordSource records) implements ListHandle {
   public PointArray readPoints(Component component, IndexRange range) {
     RecordLayout.CIPHERTEXT_LIST.requireLayout(records, size());
     Objects.checkFromToIndex(range.from(), range.to(), size());
-    IndexRange indexes = range.addOffset(component == Component.FIRST ? 0 : size());
-    return RecordCodec.decodeSegment(
-        indexes, points -> RecordCodec.decodePoints(records, indexes.from(), points));
+    PointArray points = PointArray.allocate(range.size());
+    RecordCodec.decodeSegment(
+        records, range.from() + (component == Component.FIRST ? 0 : size()), points);
+    return points;
   }
 
   @Override

@@ -4,7 +4,10 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import org.mixvote.crypto.records.IndexRange;
+import org.mixvote.crypto.records.RecordCodec;
+import org.mixvote.crypto.records.RecordLayout;
 import org.mixvote.crypto.records.RecordSource;
+import org.mixvote.math.Parallelism;
 import org.mixvote.math.PointArray;
 
 /**
@@ -19,11 +22,12 @@ public final class SegmentedList implements ListHandle {
   private final List<PointArray> firstSegments;
   private final List<PointArray> secondSegments;
 
-  private SegmentedList(ListHandle source, int maximumSegmentSize) {
-    size = source.size();
+  private SegmentedList(RecordSource records, int maximumSegmentSize) {
+    size = records.getRecordCount() / 2;
+    RecordLayout.CIPHERTEXT_LIST.requireLayout(records, size);
     segmentSize = Math.ceilDiv(size, Math.ceilDiv(size, maximumSegmentSize));
-    firstSegments = readSegments(source, Component.FIRST);
-    secondSegments = readSegments(source, Component.SECOND);
+    firstSegments = readSegments(records, 0);
+    secondSegments = readSegments(records, size);
   }
 
   /** Like {@link CiphertextList#decode}, in the segments that a Bayer-Groth verifier reads. */
@@ -32,10 +36,9 @@ public final class SegmentedList implements ListHandle {
   }
 
   static ListHandle decode(RecordSource records, int maximumSegmentSize) {
-    ListHandle source = ListHandle.decodeOnDemand(records);
-    return source.size() <= maximumSegmentSize
+    return records.getRecordCount() / 2 <= maximumSegmentSize
         ? CiphertextList.decode(records)
-        : new SegmentedList(source, maximumSegmentSize);
+        : new SegmentedList(records, maximumSegmentSize);
   }
 
   @Override
@@ -59,9 +62,23 @@ public final class SegmentedList implements ListHandle {
   @Override
   public void requireWellFormed() {}
 
-  private List<PointArray> readSegments(ListHandle source, Component component) {
-    return IndexRange.split(size, segmentSize).stream()
-        .map(range -> source.readPoints(component, range))
-        .toList();
+  /** Clearing an array takes one thread, so a worker does that while the previous one is filled. */
+  private List<PointArray> readSegments(RecordSource records, int firstIndex) {
+    List<IndexRange> ranges = IndexRange.split(size, segmentSize);
+    PointArray[] segments = new PointArray[ranges.size()];
+    segments[0] = PointArray.allocate(segmentSize);
+    for (int index = 0; index < segments.length; index++) {
+      int current = index;
+      Parallelism.runConcurrently(
+          () -> {
+            if (current + 1 < segments.length) {
+              segments[current + 1] = PointArray.allocate(ranges.get(current + 1).size());
+            }
+          },
+          () ->
+              RecordCodec.decodeSegment(
+                  records, firstIndex + ranges.get(current).from(), segments[current]));
+    }
+    return List.of(segments);
   }
 }

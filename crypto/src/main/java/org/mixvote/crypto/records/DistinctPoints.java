@@ -51,7 +51,9 @@ public final class DistinctPoints {
 
   /** Decodes the records in {@code range}. */
   public static PointArray decodePoints(RecordSource source, IndexRange range) {
-    return RecordCodec.decodeSegment(range, points -> decodePoints(source, range.from(), points));
+    PointArray points = PointArray.allocate(range.size());
+    RecordCodec.locateErrors(range.from(), () -> decodePoints(source, range.from(), points));
+    return points;
   }
 
   /** Returns the result of {@link PointArray#multiplyVariableTime}. */

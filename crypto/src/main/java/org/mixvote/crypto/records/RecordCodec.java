@@ -1,7 +1,6 @@
 package org.mixvote.crypto.records;
 
 import java.security.MessageDigest;
-import java.util.function.Consumer;
 import org.mixvote.common.Hash;
 import org.mixvote.common.MalformedDataException;
 import org.mixvote.math.Point;
@@ -45,7 +44,8 @@ public final class RecordCodec {
   /** Returns SHA-256 of the concatenated records. */
   public static Hash hashRecords(RecordSource source) {
     MessageDigest digest = Hash.createDigest();
-    source.decodeBatches(0, source.getRecordCount(), (_, records) -> digest.update(records));
+    source.consumeBatches(
+        0, source.getRecordCount(), /* depth= */ 1, (_, records) -> digest.update(records));
     return Hash.fromBytes(digest.digest());
   }
 
@@ -64,18 +64,20 @@ public final class RecordCodec {
   }
 
   /**
-   * Returns the points of {@code range}, which {@code decoder} fills, and names its start in an
-   * error.
+   * Fills {@code target} from the records that start at {@code firstIndex}, which an error names.
    */
-  public static PointArray decodeSegment(IndexRange range, Consumer<PointArray> decoder) {
-    PointArray points = PointArray.allocate(range.size());
+  public static void decodeSegment(RecordSource source, int firstIndex, PointArray target) {
+    locateErrors(firstIndex, () -> decodePoints(source, firstIndex, target));
+  }
+
+  /** Runs {@code decoder}, whose errors count from the record {@code firstIndex}. */
+  static void locateErrors(int firstIndex, Runnable decoder) {
     try {
-      decoder.accept(points);
+      decoder.run();
     } catch (MalformedDataException exception) {
       throw new MalformedDataException(
-          "in the segment from record " + range.from() + ": " + exception.getMessage(), exception);
+          "in the segment from record " + firstIndex + ": " + exception.getMessage(), exception);
     }
-    return points;
   }
 
   public static ScalarArray decodeScalars(RecordSource source) {

@@ -41,20 +41,29 @@ public interface RecordSource {
   }
 
   /**
-   * Passes {@code count} records to {@code decoder} in batches and in order, with ranges relative
-   * to {@code firstIndex}. The calling thread reads each batch while the previous one is decoded.
+   * Passes {@code count} records to {@code decoder} in batches, with ranges relative to {@code
+   * firstIndex}. The calling thread reads them in order, while earlier ones are decoded
+   * concurrently.
    */
   default void decodeBatches(int firstIndex, int count, BiConsumer<IndexRange, byte[]> decoder) {
-    Runnable[] pendingDecoding = {() -> {}};
-    for (IndexRange batch : IndexRange.splitIntoBatches(count)) {
-      Parallelism.runConcurrently(
-          pendingDecoding[0],
-          () -> {
-            byte[] records = readRecords(firstIndex + batch.from(), batch.size());
-            pendingDecoding[0] = () -> decoder.accept(batch, records);
-          });
-    }
-    pendingDecoding[0].run();
+    // A decoder that runs alone leaves the workers idle at the end of each batch.
+    consumeBatches(firstIndex, count, Math.max(2, Parallelism.getThreadCount() / 8), decoder);
+  }
+
+  /**
+   * Like {@link #decodeBatches}, with at most {@code depth} concurrent calls of {@code consumer}.
+   */
+  default void consumeBatches(
+      int firstIndex, int count, int depth, BiConsumer<IndexRange, byte[]> consumer) {
+    List<IndexRange> batches = IndexRange.splitIntoBatches(count);
+    Parallelism.runPipeline(
+        batches.size(),
+        depth,
+        index -> {
+          IndexRange batch = batches.get(index);
+          byte[] records = readRecords(firstIndex + batch.from(), batch.size());
+          return () -> consumer.accept(batch, records);
+        });
   }
 
   /** Returns a source that calls {@code reader} for every read. */

@@ -1,7 +1,6 @@
 package org.mixvote.crypto.secret;
 
 import java.nio.ByteBuffer;
-import java.nio.IntBuffer;
 import java.util.function.Consumer;
 import org.mixvote.crypto.records.IndexRange;
 import org.mixvote.math.Parallelism;
@@ -44,19 +43,33 @@ public final class BulkSecrets {
     Consumer<byte[]> keystream = parent.deriveSeed(purpose).openKeystream(0);
     int[] permutation = new int[size];
     byte[] buffer = new byte[DRAWS_PER_BUFFER * Integer.BYTES];
+    int[] draws = new int[DRAWS_PER_BUFFER];
     int index = 1;
     while (index < size) {
       keystream.accept(buffer);
-      IntBuffer draws = ByteBuffer.wrap(buffer).asIntBuffer();
-      while (draws.hasRemaining() && index < size) {
-        // The branch depends only on whether a draw is discarded, not on the value that is used.
-        int swapIndex = draws.get() >>> Integer.numberOfLeadingZeros(index);
-        if (swapIndex <= index) {
-          permutation[index] = permutation[swapIndex];
-          permutation[swapIndex] = index++;
-        }
+      ByteBuffer.wrap(buffer).asIntBuffer().get(draws);
+      // In a loop of their own, the swaps' cache misses overlap.
+      int swapCount = selectSwapIndexes(draws, index, size);
+      for (int swap = 0; swap < swapCount; swap++) {
+        permutation[index] = permutation[draws[swap]];
+        permutation[draws[swap]] = index++;
       }
     }
     return permutation;
+  }
+
+  /**
+   * Moves the swap indexes for {@code firstIndex} and up to the start of {@code draws}, and counts
+   * them.
+   */
+  private static int selectSwapIndexes(int[] draws, int firstIndex, int size) {
+    int index = firstIndex;
+    for (int position = 0; position < draws.length && index < size; position++) {
+      int swapIndex = draws[position] >>> Integer.numberOfLeadingZeros(index);
+      draws[index - firstIndex] = swapIndex;
+      // A draw above the index is discarded. A branch on that would be unpredictable.
+      index += ~(index - swapIndex) >>> (Integer.SIZE - 1);
+    }
+    return index - firstIndex;
   }
 }

@@ -1,11 +1,15 @@
 package org.mixvote.math.parallel;
 
+import java.util.ArrayDeque;
+import java.util.Deque;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.Condition;
 import java.util.concurrent.locks.LockSupport;
 import java.util.concurrent.locks.ReentrantLock;
 import java.util.function.IntConsumer;
+import java.util.function.IntFunction;
 import java.util.function.Supplier;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -134,23 +138,58 @@ public final class WorkerPool {
     }
   }
 
+  /**
+   * Calls {@code producer} for each index in this thread, in order, while the workers run up to
+   * {@code depth} of the tasks that it has returned. Throws the exception of the lowest index.
+   */
+  public static void runPipeline(int count, int depth, IntFunction<Runnable> producer) {
+    if (count <= 1 || depth == 0 || threadCount == 1) {
+      IntStream.range(0, count).forEach(index -> producer.apply(index).run());
+      return;
+    }
+    Deque<Job> runningJobs = new ArrayDeque<>();
+    try {
+      for (int index = 0; index < count; index++) {
+        Runnable task = producer.apply(index);
+        if (runningJobs.size() == depth) {
+          finishJob(runningJobs.getFirst());
+          runningJobs.getFirst().rethrowFailure();
+          runningJobs.removeFirst();
+        }
+        runningJobs.add(startJob(1, _ -> task.run()));
+      }
+    } finally {
+      runningJobs.forEach(WorkerPool::finishJob);
+      runningJobs.forEach(Job::rethrowFailure);
+    }
+  }
+
   private static void runJob(int count, IntConsumer action, Runnable callerAction) {
-    Job job = new Job(count, action, PRIORITY.get().get(), CURRENT_JOB.get());
-    addJob(job);
+    Job job = startJob(count, action);
     try {
       callerAction.run();
     } finally {
-      while (job.hasUnclaimedTask()) {
-        // A worker that paused inside a task would be lost to the other jobs.
-        if (job.getPriority() == Priority.IDLE && !IS_IN_TASK.get()) {
-          awaitIdleness();
-        }
-        runTask(job);
-      }
-      for (Job nested = awaitNestedJob(job); nested != null; nested = awaitNestedJob(job)) {
-        runTask(nested);
-      }
+      finishJob(job);
       job.rethrowFailure();
+    }
+  }
+
+  private static Job startJob(int count, IntConsumer action) {
+    Job job = new Job(count, action, PRIORITY.get().get(), CURRENT_JOB.get());
+    addJob(job);
+    return job;
+  }
+
+  private static void finishJob(Job job) {
+    while (job.hasUnclaimedTask()) {
+      // A worker that paused inside a task would be lost to the other jobs.
+      if (job.getPriority() == Priority.IDLE && !IS_IN_TASK.get()) {
+        awaitIdleness();
+      }
+      runTask(job);
+    }
+    for (Job nested = awaitNestedJob(job); nested != null; nested = awaitNestedJob(job)) {
+      runTask(nested);
     }
   }
 
@@ -198,14 +237,24 @@ public final class WorkerPool {
     long backgroundStartNanos = System.nanoTime();
     while (true) {
       // An idle worker holds no reference to a job, which would keep its arrays alive.
-      if (runTask(awaitJob(workerIndex, backgroundStartNanos)) == Priority.FOREGROUND) {
+      if (helpJob(awaitJob(workerIndex, backgroundStartNanos)) == Priority.FOREGROUND) {
         backgroundStartNanos = System.nanoTime() + BACKGROUND_DELAY_NANOS;
       }
     }
   }
 
-  /** Returns the priority of {@code job}. */
-  private static Priority runTask(Job job) {
+  /**
+   * Returns the priority of {@code job}. No job overtakes one in the foreground, so the worker
+   * takes its next task without the lock.
+   */
+  private static Priority helpJob(Job job) {
+    do {
+      runTask(job);
+    } while (job.getPriority() == Priority.FOREGROUND && job.hasUnclaimedTask());
+    return job.getPriority();
+  }
+
+  private static void runTask(Job job) {
     Supplier<Priority> outerPriority = PRIORITY.get();
     boolean wasInTask = IS_IN_TASK.get();
     Job outerJob = CURRENT_JOB.get();
@@ -225,7 +274,6 @@ public final class WorkerPool {
         LOCK.unlock();
       }
     }
-    return job.getPriority();
   }
 
   private static Job awaitJob(int workerIndex, long backgroundStartNanos) {
