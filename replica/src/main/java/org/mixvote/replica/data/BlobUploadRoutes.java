@@ -2,6 +2,7 @@ package org.mixvote.replica.data;
 
 import java.io.IOException;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import java.util.function.Supplier;
 import org.mixvote.board.blob.BlobStore;
@@ -82,7 +83,15 @@ final class BlobUploadRoutes implements RelayStorage, AutoCloseable {
   public ChunkWriter createBlob(TrusteeId uploader, BlobDescriptor descriptor) throws IOException {
     authorizeUpload(uploader, descriptor.getReference());
     store.writeDescriptor(descriptor);
-    return (chunkIndex, chunk) -> store.writeChunk(descriptor, chunkIndex, chunk);
+    return (chunkIndex, chunk) -> {
+      store.writeChunk(descriptor, chunkIndex, chunk);
+      return true;
+    };
+  }
+
+  @Override
+  public Optional<byte[]> findChunk(BlobDescriptor descriptor, int chunkIndex) throws IOException {
+    return store.findChunk(descriptor, chunkIndex);
   }
 
   @Override

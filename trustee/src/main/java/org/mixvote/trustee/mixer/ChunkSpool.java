@@ -68,8 +68,8 @@ final class ChunkSpool implements RelayStorage {
         .findFirst();
   }
 
-  /** Returns a chunk that matches {@code descriptor}, if one is stored. */
-  Optional<byte[]> findChunk(BlobDescriptor descriptor, int chunkIndex) {
+  @Override
+  public Optional<byte[]> findChunk(BlobDescriptor descriptor, int chunkIndex) {
     return descriptors.entrySet().stream()
         .filter(stored -> stored.getValue().getId().equals(descriptor.getId()))
         .flatMap(stored -> readFile(getFile(stored.getKey(), chunkIndex)).stream())
@@ -81,10 +81,11 @@ final class ChunkSpool implements RelayStorage {
     descriptors.keySet().forEach(this::deleteBlob);
   }
 
-  private void writeChunk(Slot slot, BlobDescriptor descriptor, int chunkIndex, byte[] chunk) {
+  private boolean writeChunk(Slot slot, BlobDescriptor descriptor, int chunkIndex, byte[] chunk) {
     try {
       if (descriptor.equals(descriptors.get(slot))) {
         Files.write(getFile(slot, chunkIndex), chunk);
+        return true;
       }
     } catch (IOException exception) {
       LOGGER.debug(
@@ -93,6 +94,7 @@ final class ChunkSpool implements RelayStorage {
           descriptor.getId(),
           exception.toString());
     }
+    return false;
   }
 
   private void deleteBlob(Slot slot) {

@@ -49,7 +49,8 @@ public final class BlobRelay implements AutoCloseable {
             new RelayPeers(vertx, manifest, addresses, key.getSigningKey()),
             storage,
             BoundedExecutors.create("relay-chunk", THREAD_COUNT, QUEUE_CAPACITY),
-            BoundedExecutors.create("relay-storage", THREAD_COUNT, QUEUE_CAPACITY));
+            BoundedExecutors.create("relay-storage", THREAD_COUNT, QUEUE_CAPACITY),
+            BoundedExecutors.create("relay-read", THREAD_COUNT, QUEUE_CAPACITY));
     registry = new TransferRegistry(context);
     warmer = new ConnectionWarmer(context);
   }
@@ -132,6 +133,7 @@ public final class BlobRelay implements AutoCloseable {
     registry.close();
     context.peers().close();
     context.chunkExecutor().shutdown();
+    context.readExecutor().shutdown();
     context.storageExecutor().close();
   }
 

@@ -1,7 +1,6 @@
 package org.mixvote.trustee.relay;
 
 import java.io.IOException;
-import java.io.UncheckedIOException;
 import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
@@ -10,10 +9,10 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.Executor;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
-import java.util.stream.IntStream;
 import org.mixvote.common.Hash;
 import org.mixvote.election.participant.TrusteeId;
 import org.mixvote.election.state.BlobShape;
@@ -333,6 +332,12 @@ final class LeaseTransfer {
                         descriptor.getReference().getByteCount(),
                         holder,
                         TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - startNanos)));
+    ReceivedChunks received =
+        new ReceivedChunks(descriptor, chunks, context.storage(), context.readExecutor());
+    // A peer that asks for a chunk later than one hedge delay is an exception.
+    Executor releaseExecutor =
+        CompletableFuture.delayedExecutor(
+            context.getMinimumHedgeDelay().toMillis(), TimeUnit.MILLISECONDS, Runnable::run);
     // A replica acknowledges only what it has stored, so nothing before the lease.
     CompletableFuture<?> storage =
         grant
@@ -341,29 +346,9 @@ final class LeaseTransfer {
                     Futures.callAsync(
                         () -> context.storage().createBlob(holder, descriptor),
                         context.storageExecutor()))
-            .thenCompose(writer -> storeChunks(writer, chunks));
+            .thenCompose(
+                writer -> received.storeChunks(writer, context.storageExecutor(), releaseExecutor));
     return new RelayedBlob(
-        descriptor, chunks::get, storage, awaitLogging(descriptor.getReference()));
-  }
-
-  private CompletableFuture<Void> storeChunks(
-      RelayStorage.ChunkWriter writer, List<CompletableFuture<byte[]>> chunks) {
-    return CompletableFuture.allOf(
-        IntStream.range(0, chunks.size())
-            .mapToObj(
-                index ->
-                    chunks
-                        .get(index)
-                        .thenAcceptAsync(
-                            chunk -> storeChunk(writer, index, chunk), context.storageExecutor()))
-            .toArray(CompletableFuture<?>[]::new));
-  }
-
-  private static void storeChunk(RelayStorage.ChunkWriter writer, int chunkIndex, byte[] chunk) {
-    try {
-      writer.writeChunk(chunkIndex, chunk);
-    } catch (IOException exception) {
-      throw new UncheckedIOException(exception);
-    }
+        descriptor, received::readChunk, storage, awaitLogging(descriptor.getReference()));
   }
 }

@@ -13,6 +13,7 @@ import org.mixvote.election.participant.TrusteeId;
  *
  * @param chunkExecutor hashes and schedules chunks
  * @param storageExecutor waits for the disk, so that relaying does not
+ * @param readExecutor reads stored chunks again, without waiting for the writes of later ones
  */
 record RelayContext(
     Vertx vertx,
@@ -21,7 +22,8 @@ record RelayContext(
     RelayPeers peers,
     RelayStorage storage,
     ExecutorService chunkExecutor,
-    ExecutorService storageExecutor) {
+    ExecutorService storageExecutor,
+    ExecutorService readExecutor) {
 
   private static final int HOP_COUNT = 2;
   private static final int TRUSTEES_PER_ROUND_TIMEOUT = 15;
