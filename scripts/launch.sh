@@ -12,7 +12,7 @@ exec_java() {
     ;;
   *) [[ "$OSTYPE" != linux* ]] || options+=("@$project_root/scripts/linux.options") ;;
   esac
-  case "$command_name" in replica | mixer) options+=("@$project_root/scripts/node.options") ;; esac
+  case "$command_name" in replica | mixer | preflight | benchmark) options+=("@$project_root/scripts/node.options") ;; esac
   case "$command_name" in
   audit | archive | export | participation) options+=("@$project_root/scripts/audit.options") ;;
   esac

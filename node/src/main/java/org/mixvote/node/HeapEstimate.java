@@ -7,16 +7,18 @@ import org.mixvote.election.participant.Role;
 public final class HeapEstimate {
   private static final long BASE_BYTE_COUNT = 128L << 20;
 
-  /** Tables, segments in use and the young generation, which stop growing with the roll. */
+  /**
+   * Tables, segments, relayed chunks and the young generation, which stop growing with the roll.
+   */
   private static final long BOUNDED_BYTES_PER_VOTER = 500;
 
   private static final int BOUNDED_VOTER_COUNT = 1_000_000;
 
-  /** The state, two decoded lists, the relay's chunks and the prover (journal/node-memory.md). */
-  private static final long MIXER_BYTES_PER_VOTER = 1175;
+  /** The state, two decoded lists, and the prover with its output (journal/node-memory.md). */
+  private static final long MIXER_BYTES_PER_VOTER = 850;
 
-  /** Also a third list, the log's indexes and the decryption shares of one shard. */
-  private static final long REPLICA_BYTES_PER_VOTER = 1525;
+  /** The state, the log's indexes, three decoded lists and a larger young generation. */
+  private static final long REPLICA_BYTES_PER_VOTER = 850;
 
   /** The Terelius-Wikström proof also needs the commitments and the precomputed factors. */
   private static final long COMMITTED_BYTES_PER_VOTER = 3000;

@@ -71,17 +71,37 @@ class PreflightChecksTest {
     assertThat(problems).allMatch(finding -> finding.toText().contains("Remedy: "));
   }
 
-  @Test
-  void mixerWithEightGibibytesHasTheMemoryForFourMillionVoters() {
-    Machine machine = new Machine(200L << 30, 1, 5500L << 20, 7900L << 20, 131_072, 512);
-    ShuffleScheme scheme = new ShuffleScheme.BayerGroth(1);
+  @ParameterizedTest
+  @CsvSource({
+    "MIXER, 4000000, 7900",
+    "REPLICA, 4000000, 7900",
+    "MIXER, 50000000, 64000",
+    "REPLICA, 50000000, 64000"
+  })
+  void defaultHeapLimitSufficesOnTheStatedMachineAndNotOnHalfOfIt(
+      Role role, int rollSize, long memoryMebibytes) {
+    ResourceChecks checks = new ResourceChecks(role, rollSize, 47, new ShuffleScheme.BayerGroth(1));
 
-    assertThat(new ResourceChecks(Role.MIXER, 4_000_000, 47, scheme).checkMachine(machine))
+    assertThat(checks.checkMachine(createMachine(memoryMebibytes << 20)))
         .allMatch(finding -> finding.verdict() == Verdict.PASS);
-    assertThat(new ResourceChecks(Role.REPLICA, 4_000_000, 47, scheme).checkMachine(machine))
+    assertThat(checks.checkMachine(createMachine(memoryMebibytes << 19)))
         .filteredOn(finding -> finding.verdict() == Verdict.FAIL)
         .extracting(Finding::check)
         .containsExactly("memory");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"MIXER, 87.3 GiB", "REPLICA, 409.3 GiB"})
+  void diskEstimateDoesNotOverflowForTheLargestRoll(Role role, String expectedSize) {
+    ResourceChecks checks = new ResourceChecks(role, 1 << 26, 47, new ShuffleScheme.BayerGroth(1));
+
+    assertThat(checks.checkMachine(createMachine(1)).getFirst().toText())
+        .contains(expectedSize + " needed");
+  }
+
+  /** A node's default heap limit is 70% of the memory. */
+  private static Machine createMachine(long memoryByteCount) {
+    return new Machine(1L << 40, 1, memoryByteCount * 7 / 10, memoryByteCount, 131_072, 512);
   }
 
   @Test
