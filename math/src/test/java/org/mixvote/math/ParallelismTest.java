@@ -99,7 +99,7 @@ class ParallelismTest extends MultiThreadedTestBase {
             assertThat(
                     IntStream.rangeClosed(0, index - Math.max(1, depth)).map(runCounts::get).sum())
                 .isEqualTo(Math.max(0, index + 1 - Math.max(1, depth)));
-            Parallelism.forEachIndex(10, _ -> Thread.yield());
+            Parallelism.forEachIndex(10, _ -> {});
             runCounts.incrementAndGet(index);
           };
         });
