@@ -24,6 +24,7 @@ import org.mixvote.election.state.InvalidLogException;
 import org.mixvote.election.state.Phase;
 import org.mixvote.election.state.cascade.Review;
 import org.mixvote.election.verification.BatchChecker;
+import org.mixvote.election.verification.BlobRecords;
 import org.mixvote.election.verification.CascadeVerifier;
 import org.mixvote.election.verification.FaultyEntryException;
 import org.mixvote.election.verification.Misconduct;
@@ -59,6 +60,7 @@ final class PrefixVerifier {
       BiConsumer<Long, Long> progressListener)
       throws IOException {
     this.identity = manifest.getLogIdentity();
+    blobs.addBlobs(List.of(manifest.getRollReference()));
     Roll roll = Roll.fromBlob(blobs.openBlob(manifest.getRollReference()));
     this.election = new ElectionState(manifest, roll);
     this.facts = new FactsRecorder(election.getSnapshot(), roll);
@@ -70,8 +72,7 @@ final class PrefixVerifier {
     this.batches = new BatchChecker(new CascadeVerifier(manifest, blobs), state.verifiedProofs());
     this.verifier = new TranscriptVerifier(manifest, blobs, batches);
     this.resumedProofs = Set.copyOf(state.verifiedProofs());
-    blobs.addBlobs(getSnapshot().blobs());
-    verifier.verifyRoll();
+    TranscriptVerifier.verifyRoll(BlobRecords.open(roll.toBlob()));
   }
 
   ElectionState getElection() {

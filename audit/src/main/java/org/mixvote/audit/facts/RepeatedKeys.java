@@ -15,18 +15,20 @@ final class RepeatedKeys {
   static RollKeys findRepeatedKeys(Roll roll) {
     // A row is a key's hash code followed by its roll index, so sorting groups equal keys.
     long[] rows = new long[roll.getSize()];
-    Arrays.setAll(
+    Arrays.parallelSetAll(
         rows, index -> ((long) Arrays.hashCode(roll.getKeyBytes(index)) << Integer.SIZE) | index);
     Arrays.sort(rows);
     BitSet repeatedIndexes = new BitSet();
     Map<ByteBuffer, Integer> groupIndexes = new TreeMap<>();
-    long groupHashCode = 0;
-    for (long row : rows) {
-      if ((row >> Integer.SIZE) != groupHashCode) {
-        groupHashCode = row >> Integer.SIZE;
+    for (int rowIndex = 0; rowIndex < rows.length; rowIndex++) {
+      if (!sharesHashCode(rows, rowIndex)) {
         groupIndexes.clear();
+        // Most groups have one key, and reading it would miss the cache.
+        if (!sharesHashCode(rows, rowIndex + 1)) {
+          continue;
+        }
       }
-      int rollIndex = (int) row;
+      int rollIndex = (int) rows[rowIndex];
       Integer earlierIndex =
           groupIndexes.putIfAbsent(ByteBuffer.wrap(roll.getKeyBytes(rollIndex)), rollIndex);
       if (earlierIndex != null) {
@@ -38,5 +40,12 @@ final class RepeatedKeys {
         roll.getSize(),
         repeatedIndexes.cardinality(),
         repeatedIndexes.stream().limit(ElectionFacts.MAXIMUM_SAMPLE_SIZE).boxed().toList());
+  }
+
+  /** Tells whether the row at {@code rowIndex} exists and has the hash code of its predecessor. */
+  private static boolean sharesHashCode(long[] rows, int rowIndex) {
+    return rowIndex > 0
+        && rowIndex < rows.length
+        && (rows[rowIndex] >> Integer.SIZE) == (rows[rowIndex - 1] >> Integer.SIZE);
   }
 }

@@ -40,8 +40,9 @@ public abstract class BoardReader implements BlobReader {
   /** Returns the result of {@code call} for any copy on which it succeeds. */
   protected abstract <T> T callAnyCopy(CopyCall<T> call) throws IOException;
 
-  /** Waits for {@code call} on every copy, and throws unless it succeeds on at least one. */
-  protected abstract <T> Responses<T> callAllCopies(CopyCall<T> call) throws IOException;
+  /** Runs {@code call} on every copy, and throws unless it succeeds on at least one. */
+  protected abstract Responses<LogSelection.Candidate> pollCheckpoints(
+      CopyCall<LogSelection.Candidate> call) throws IOException;
 
   /**
    * Returns a prefetcher of {@code itemCount} resources, each of about the size of a chunk or less.
@@ -78,7 +79,7 @@ public abstract class BoardReader implements BlobReader {
     CheckpointVerifier verifier = new CheckpointVerifier(identity);
     return LogSelection.select(
         this,
-        callAllCopies(
+        pollCheckpoints(
             copy ->
                 new LogSelection.Candidate(
                     readCheckpoint(copy, verifier), needsBlobCheck.test(copy))));

@@ -27,7 +27,7 @@ import org.mixvote.tlog.tile.Tile;
  */
 public record LogSelection(TiledLog log, List<String> warnings) {
   /** One copy's checkpoint, and whether the blobs that it adds must be read before it is used. */
-  record Candidate(CertifiedCheckpoint checkpoint, boolean needsBlobCheck) {}
+  public record Candidate(CertifiedCheckpoint checkpoint, boolean needsBlobCheck) {}
 
   static LogSelection select(BoardReader source, BoardReader.Responses<Candidate> responses)
       throws IOException {

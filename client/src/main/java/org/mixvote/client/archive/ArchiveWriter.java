@@ -113,7 +113,8 @@ public final class ArchiveWriter {
   public static void followBoard(
       BoardSource source, Hash electionId, Path directory, ProgressListener listener, Waiter waiter)
       throws IOException {
-    callWithWriter(source, electionId, directory, listener, writer -> writer.followLog(waiter));
+    callWithWriter(
+        source.withPolling(), electionId, directory, listener, writer -> writer.followLog(waiter));
   }
 
   private static <T> T callWithWriter(

@@ -34,7 +34,11 @@ public final class Audit implements AuditHost {
       throws InterruptedIOException {
     Audit host = new Audit(options.pollInterval(), listener);
     try {
-      return BoardVerifier.verifyBoard(source, electionId, options.stateFile(), host);
+      return BoardVerifier.verifyBoard(
+          options.pollInterval().isPresent() ? source.withPolling() : source,
+          electionId,
+          options.stateFile(),
+          host);
     } finally {
       host.hasEnded = true;
     }

@@ -16,6 +16,7 @@ import org.mixvote.audit.source.BoardCopy;
 import org.mixvote.audit.source.BoardReader;
 import org.mixvote.audit.source.DirectoryCopy;
 import org.mixvote.audit.source.ItemLoader;
+import org.mixvote.audit.source.LogSelection.Candidate;
 import org.mixvote.audit.source.Prefetcher;
 import org.mixvote.common.ByteReader;
 import org.mixvote.common.Hash;
@@ -43,6 +44,7 @@ public final class BoardSource extends BoardReader implements AutoCloseable {
   /** The concurrent reads from directories and node listeners. */
   private static final int MAXIMUM_LOAD_COUNT = 16;
 
+  private static final Duration STRAGGLER_TIMEOUT = Duration.ofSeconds(2);
   private static final int MAXIMUM_OVERLOAD_ATTEMPT_COUNT = 30;
   private static final int MAXIMUM_NETWORK_ATTEMPT_COUNT = 2;
 
@@ -51,6 +53,7 @@ public final class BoardSource extends BoardReader implements AutoCloseable {
   private final Optional<Path> directory;
 
   private final Optional<BoardCopy> cache;
+  private final Optional<CopyPoller<Candidate>> poller;
 
   /** Present if a copy is at a public URL, whose server may impose long waits. */
   private final Optional<DownloadRetrier> retrier;
@@ -66,12 +69,14 @@ public final class BoardSource extends BoardReader implements AutoCloseable {
       List<BoardCopy> members,
       Optional<Path> directory,
       Optional<BoardCopy> cache,
+      Optional<CopyPoller<Candidate>> poller,
       int faultCount) {
     this.faultCount = faultCount;
     this.copies = copies;
     this.members = members;
     this.directory = directory;
     this.cache = cache;
+    this.poller = poller;
     this.retrier =
         members.stream()
                 .anyMatch(copy -> copy instanceof HttpCopy http && http.downloader() != null)
@@ -104,6 +109,7 @@ public final class BoardSource extends BoardReader implements AutoCloseable {
             ? Optional.of(directory)
             : Optional.empty(),
         Optional.empty(),
+        Optional.empty(),
         faultCount);
   }
 
@@ -113,7 +119,26 @@ public final class BoardSource extends BoardReader implements AutoCloseable {
    */
   public BoardSource withCache(Path cacheDirectory) {
     return new BoardSource(
-        copies, members, directory, Optional.of(new DirectoryCopy(cacheDirectory)), faultCount);
+        copies,
+        members,
+        directory,
+        Optional.of(new DirectoryCopy(cacheDirectory)),
+        poller,
+        faultCount);
+  }
+
+  /**
+   * Returns a view for a reader that selects the log repeatedly. Only its first selection waits for
+   * a silent copy. The view shares this source's connections.
+   */
+  public BoardSource withPolling() {
+    return new BoardSource(
+        copies,
+        members,
+        directory,
+        cache,
+        Optional.of(new CopyPoller<>(members, STRAGGLER_TIMEOUT)),
+        faultCount);
   }
 
   @Override
@@ -166,24 +191,31 @@ public final class BoardSource extends BoardReader implements AutoCloseable {
   }
 
   @Override
-  protected <T> Responses<T> callAllCopies(CopyCall<T> call) throws IOException {
+  protected Responses<Candidate> pollCheckpoints(CopyCall<Candidate> call) throws IOException {
     // The retrier acts only when every copy has failed, and so suffices for a single one.
     Duration retryTimeout =
         retrier.isPresent() && members.size() == 1 ? Duration.ZERO : HttpCopy.REQUEST_TIMEOUT;
-    Attempt<Responses<T>> attempt = () -> callAllCopies(call, retryTimeout);
+    Attempt<Responses<Candidate>> attempt =
+        () ->
+            poller.isPresent()
+                ? poller.get().pollCopies(addRetries(call, retryTimeout))
+                : callAllCopies(call, retryTimeout);
     return retrier.isPresent() ? retrier.get().callWithRetries(attempt) : attempt.download();
+  }
+
+  <T> Responses<T> callAllCopies(CopyCall<T> call, Duration retryTimeout) throws IOException {
+    return copies.callAll(addRetries(call, retryTimeout)::callCopy);
   }
 
   /**
    * Retries each copy as if it were the only one, but starts no attempt after {@code retryTimeout}.
    */
-  <T> Responses<T> callAllCopies(CopyCall<T> call, Duration retryTimeout) throws IOException {
+  private <T> CopyCall<T> addRetries(CopyCall<T> call, Duration retryTimeout) {
     long deadlineNanos = System.nanoTime() + retryTimeout.toNanos();
-    return copies.callAll(
-        copy ->
-            retryCall(
-                () -> call.callCopy(copy),
-                delay -> System.nanoTime() + delay.toNanos() - deadlineNanos >= 0));
+    return copy ->
+        retryCall(
+            () -> call.callCopy(copy),
+            delay -> System.nanoTime() + delay.toNanos() - deadlineNanos >= 0);
   }
 
   @Override

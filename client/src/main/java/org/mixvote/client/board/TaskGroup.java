@@ -88,15 +88,19 @@ final class TaskGroup<T> {
     return failures.stream().map(Failure::exception).toList();
   }
 
-  /** Returns one exception with the messages of all recorded failures, which it suppresses. */
   IOException combineFailures() {
+    return combineFailures(getFailures());
+  }
+
+  /** Returns one exception with the messages of all {@code failures}, which it suppresses. */
+  static IOException combineFailures(List<IOException> failures) {
     IOException combined =
         new IOException(
-            getFailures().stream()
+            failures.stream()
                 .map(Throwable::getMessage)
                 .distinct()
                 .collect(Collectors.joining("; ")));
-    getFailures().forEach(combined::addSuppressed);
+    failures.forEach(combined::addSuppressed);
     return combined;
   }
 }

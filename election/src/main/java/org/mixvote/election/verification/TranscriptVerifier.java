@@ -49,7 +49,11 @@ public final class TranscriptVerifier {
 
   /** {@code roll.key}: every key on the roll is a curve point other than the identity. */
   public void verifyRoll() {
-    RecordSource roll = BlobRecords.open(blobs, manifest.getRollReference());
+    verifyRoll(BlobRecords.open(blobs, manifest.getRollReference()));
+  }
+
+  /** Like {@link #verifyRoll()}, for a caller that has the records of the manifest's roll. */
+  public static void verifyRoll(RecordSource roll) {
     for (IndexRange batch : IndexRange.splitIntoBatches(roll.getRecordCount())) {
       PointArray keys = PointArray.allocate(batch.size());
       // An invalid encoding becomes the identity.
