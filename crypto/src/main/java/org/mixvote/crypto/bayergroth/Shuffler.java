@@ -3,6 +3,7 @@ package org.mixvote.crypto.bayergroth;
 import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicIntegerArray;
 import java.util.function.BiConsumer;
 import org.mixvote.common.Hash;
 import org.mixvote.common.MalformedDataException;
@@ -100,7 +101,7 @@ public final class Shuffler {
   }
 
   /**
-   * Reads {@code input} once, in the order of its records, and returns the output. Once that has
+   * Reads {@code input} once, as its records arrive, and returns the output. Once that has
    * succeeded, further calls return the same output; after a failure, this object is unusable.
    *
    * <p>{@code input} must be checked against the blob id that {@link #prepare} was given: the
@@ -124,17 +125,25 @@ public final class Shuffler {
       throw new MalformedDataException(
           "the input has %s ciphertexts, expected %s".formatted(input.size(), output.size()));
     }
-    return Parallelism.callInterruptibly(
-        () -> {
-          for (Component component : Component.values()) {
-            for (IndexRange segment : parameters.splitList()) {
-              PointArray points = input.readPoints(component, segment);
-              output.points().readPoints(component, segment).addInPlace(points);
+    Parallelism.runInterruptibly(() -> addInput(input, listener));
+    isComplete = true;
+    return output;
+  }
+
+  private void addInput(ListHandle input, BiConsumer<Component, IndexRange> listener) {
+    List<IndexRange> segments = parameters.splitList();
+    AtomicIntegerArray addedCounts = new AtomicIntegerArray(2 * segments.size());
+    input.forEachBatch(
+        (component, range, points) -> {
+          output.points().readPoints(component, range).addInPlace(points);
+          for (int index = 0; index < segments.size(); index++) {
+            IndexRange segment = segments.get(index);
+            int count = segment.intersect(range).size();
+            int counterIndex = 2 * index + (component == Component.FIRST ? 0 : 1);
+            if (count > 0 && addedCounts.addAndGet(counterIndex, count) == segment.size()) {
               listener.accept(component, segment);
             }
           }
-          isComplete = true;
-          return output;
         });
   }
 

@@ -1,10 +1,12 @@
 package org.mixvote.crypto.elgamal;
 
 import java.util.Objects;
+import org.mixvote.crypto.records.ArrivalReader;
 import org.mixvote.crypto.records.IndexRange;
 import org.mixvote.crypto.records.RecordCodec;
 import org.mixvote.crypto.records.RecordLayout;
 import org.mixvote.crypto.records.RecordSource;
+import org.mixvote.math.Point;
 import org.mixvote.math.PointArray;
 
 /** A list that holds no decoded point. */
@@ -22,6 +24,25 @@ record EncodedList(RecordSource records) implements ListHandle {
     RecordCodec.decodeSegment(
         records, range.from() + (component == Component.FIRST ? 0 : size()), points);
     return points;
+  }
+
+  @Override
+  public void forEachBatch(BatchConsumer consumer) {
+    RecordLayout.CIPHERTEXT_LIST.requireLayout(records, size());
+    ArrivalReader.decodeRecords(records, (range, bytes) -> decodeBatch(range, bytes, consumer));
+  }
+
+  private void decodeBatch(IndexRange range, byte[] bytes, BatchConsumer consumer) {
+    PointArray points =
+        RecordCodec.decodeSegment(range, target -> target.decode(bytes, 0, Point.BYTE_COUNT));
+    for (Component component : Component.values()) {
+      int firstRecord = component == Component.FIRST ? 0 : size();
+      IndexRange part = range.intersect(new IndexRange(firstRecord, firstRecord + size()));
+      if (part.size() > 0) {
+        consumer.acceptBatch(
+            component, part.addOffset(-firstRecord), part.addOffset(-range.from()).slice(points));
+      }
+    }
   }
 
   @Override

@@ -21,6 +21,12 @@ public interface ListHandle {
     SECOND
   }
 
+  /** Receives one point of each ciphertext in {@code range}. */
+  @FunctionalInterface
+  interface BatchConsumer {
+    void acceptBatch(Component component, IndexRange range, PointArray points);
+  }
+
   /** Returns a handle that decodes {@link RecordLayout#CIPHERTEXT_LIST} records at every read. */
   static ListHandle decodeOnDemand(RecordSource records) {
     return new EncodedList(records);
@@ -31,6 +37,16 @@ public interface ListHandle {
 
   /** Returns one point of each ciphertext in {@code range}. */
   PointArray readPoints(Component component, IndexRange range);
+
+  /** Passes every point to {@code consumer} once, in any order and from several threads. */
+  default void forEachBatch(BatchConsumer consumer) {
+    int segmentSize = 1 << 20;
+    for (Component component : Component.values()) {
+      for (IndexRange range : IndexRange.split(size(), segmentSize)) {
+        consumer.acceptBatch(component, range, readPoints(component, range));
+      }
+    }
+  }
 
   default CiphertextList readRange(IndexRange range) {
     return new CiphertextList(

@@ -44,6 +44,12 @@ public record IndexRange(int from, int to) {
     return to - from;
   }
 
+  /** Returns the common indexes, which may be none. */
+  public IndexRange intersect(IndexRange other) {
+    int start = Math.max(from, other.from);
+    return new IndexRange(start, Math.max(start, Math.min(to, other.to)));
+  }
+
   public PointArray slice(PointArray points) {
     return points.slice(from, to);
   }

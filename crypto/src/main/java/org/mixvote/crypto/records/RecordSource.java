@@ -4,6 +4,7 @@ import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.BiConsumer;
 import org.mixvote.common.Hash;
 import org.mixvote.math.Parallelism;
@@ -31,6 +32,14 @@ public interface RecordSource {
    *     validity
    */
   byte[] readRecords(int firstIndex, int count);
+
+  /**
+   * Returns a future that completes once {@code range} has arrived or failed, if it is sent
+   * unrequested. Otherwise it is complete, although a read may still block.
+   */
+  default CompletableFuture<?> watchRecords(IndexRange range) {
+    return CompletableFuture.allOf();
+  }
 
   /**
    * Returns a collision-resistant hash of all records. A source that checks its reads against a

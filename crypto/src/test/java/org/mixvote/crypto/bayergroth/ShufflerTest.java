@@ -17,10 +17,12 @@ import org.junit.jupiter.params.provider.ValueSource;
 import org.mixvote.common.Hash;
 import org.mixvote.common.MalformedDataException;
 import org.mixvote.crypto.elgamal.Ciphertext;
+import org.mixvote.crypto.elgamal.CiphertextList;
 import org.mixvote.crypto.elgamal.ListHandle;
 import org.mixvote.crypto.records.IndexRange;
 import org.mixvote.math.Parallelism;
 import org.mixvote.math.Point;
+import org.mixvote.math.PointArray;
 import org.mixvote.math.Scalar;
 import org.mixvote.math.ScalarArray;
 
@@ -55,13 +57,58 @@ class ShufflerTest {
 
   @Test
   void inputIsReadOnceInTheOrderOfItsRecords() {
+    TestCascade cascade = TestCascade.create(9000, 0).withSegmentSize(4000);
+    byte[] input = cascade.createInput();
     List<IndexRange> reads = new ArrayList<>();
-    StepProver prover =
-        CASCADE.withSegmentSize(20).prepareShuffler(0, INPUT).prepareProver(Hash.compute());
-    prover.shuffle(TestStep.openRecordedList(INPUT, reads));
+    StepProver prover = cascade.prepareShuffler(0, input).prepareProver(Hash.compute());
+    prover.shuffle(TestStep.openRecordedList(input, reads));
     prover.prove(Hash.compute());
 
-    assertThat(reads).isEqualTo(IndexRange.split(2 * BALLOT_COUNT, 20));
+    assertThat(reads).containsExactly(new IndexRange(0, 16_384), new IndexRange(16_384, 18_000));
+  }
+
+  /** A segment that is summed before its last batch has been added would falsify the proof. */
+  @Test
+  void segmentIsReportedOnceAllItsBatchesAreAdded() {
+    CiphertextList input = TestStep.openList(INPUT).readAll();
+    List<String> events = new ArrayList<>();
+    ListHandle reversed =
+        new ListHandle() {
+          @Override
+          public int size() {
+            return BALLOT_COUNT;
+          }
+
+          @Override
+          public PointArray readPoints(Component component, IndexRange range) {
+            return input.readPoints(component, range);
+          }
+
+          @Override
+          public void forEachBatch(BatchConsumer consumer) {
+            for (IndexRange range : IndexRange.split(BALLOT_COUNT, 15).reversed()) {
+              for (Component component : Component.values()) {
+                events.add("add %s %s".formatted(component, range.from()));
+                consumer.acceptBatch(component, range, readPoints(component, range));
+              }
+            }
+          }
+        };
+    ListHandle output =
+        CASCADE
+            .withSegmentSize(20)
+            .prepareShuffler(0, INPUT)
+            .shuffle(
+                reversed,
+                (component, segment) ->
+                    events.add("end %s %s".formatted(component, segment.from())));
+
+    assertThat(TestCascade.encodeList(output))
+        .isEqualTo(TestCascade.encodeList(CASCADE.prepareShuffler(0, INPUT).shuffle(input)));
+    assertThat(String.join(", ", events))
+        .isEqualTo(
+            "add FIRST 30, add SECOND 30, add FIRST 15, end FIRST 20, add SECOND 15, end SECOND 20,"
+                + " add FIRST 0, end FIRST 0, add SECOND 0, end SECOND 0");
   }
 
   @Test

@@ -5,6 +5,8 @@ import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.util.Objects;
 import java.util.concurrent.Callable;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
 import org.mixvote.common.Hash;
 import org.mixvote.crypto.records.IndexRange;
 import org.mixvote.crypto.records.RecordSource;
@@ -53,6 +55,15 @@ public final class BlobRecords {
       Objects.checkFromIndexSize(firstIndex, count, getRecordCount());
       IndexRange range = new IndexRange(firstIndex, firstIndex + count);
       return accessBlob(reference, () -> readRange(blob, range));
+    }
+
+    @Override
+    public CompletableFuture<?> watchRecords(IndexRange range) {
+      int recordsPerChunk = blob.getDescriptor().getRecordsPerChunk();
+      return CompletableFuture.allOf(
+          IntStream.range(range.from() / recordsPerChunk, Math.ceilDiv(range.to(), recordsPerChunk))
+              .mapToObj(blob::watchChunk)
+              .toArray(CompletableFuture<?>[]::new));
     }
 
     /** Returns the blob id, which hashes the chunk hashes against which reads are checked. */

@@ -2,6 +2,7 @@ package org.mixvote.tlog.blob;
 
 import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.util.concurrent.CompletableFuture;
 
 /** An immutable sequence of fixed-size records that is read in chunks. Thread-safe. */
 public interface Blob {
@@ -14,6 +15,14 @@ public interface Blob {
    * @throws IOException if no intact copy is available, which says nothing about the blob's author
    */
   byte[] readChunk(int chunkIndex) throws IOException;
+
+  /**
+   * Returns a future that completes once a chunk that is sent unrequested has arrived or failed.
+   * For any other chunk it is complete, although a read may still block.
+   */
+  default CompletableFuture<?> watchChunk(int chunkIndex) {
+    return CompletableFuture.allOf();
+  }
 
   default BlobReference getReference() {
     return getDescriptor().getReference();

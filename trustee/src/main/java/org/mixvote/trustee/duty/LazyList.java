@@ -33,6 +33,11 @@ final class LazyList implements ListHandle {
   }
 
   @Override
+  public void forEachBatch(BatchConsumer consumer) {
+    openList().forEachBatch(consumer);
+  }
+
+  @Override
   public CiphertextList readAll() {
     return openList().readAll();
   }

@@ -56,6 +56,11 @@ record RelayedBlob(
         }
       }
 
+      @Override
+      public CompletableFuture<?> watchChunk(int chunkIndex) {
+        return chunks.apply(chunkIndex).copy();
+      }
+
       private synchronized Blob openBoardCopy() throws IOException {
         if (boardCopy == null) {
           boardCopy = board.openBlob(descriptor.getReference());
