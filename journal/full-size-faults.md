@@ -6,3 +6,6 @@ Both depend on each trustee's own link and cores, so each needs the 48 machines 
 
 A first cluster of 48 had only AVX2, where cores bound the count and neither goal can be shown; it was given back unused. **A cheaper question first:** what does each fault cost, and
 does any of them stall the count? That needs full-size lists, but only 20 mixers, of which four are slow.
+
+**Question.** A holder with 250 Mbit/s needed 20 s for an output of 8.5 s, and its interface counted twice the bytes. Do fewer chunks in flight cure that? It depends on the round trip, which this
+kernel cannot add, and on the number of relays: 47 machines of 2 cores with `RelayBenchmark`.

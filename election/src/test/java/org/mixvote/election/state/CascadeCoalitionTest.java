@@ -48,7 +48,7 @@ class CascadeCoalitionTest {
       PLACEHOLDERS.createWaiver(TrusteeId.ofMixer(0)).keepList();
   private static final ShuffleMessage SHUFFLE =
       PLACEHOLDERS.createShuffle(
-          new Lease(0, TrusteeId.ofMixer(0), 1, Hash.compute(), 0, 0, 0, 0, List.of()),
+          new Lease(0, TrusteeId.ofMixer(0), 1, Hash.compute(), 0, 0, 0, 0),
           Scenarios.BALLOT_COUNT);
   private static final ElectionSnapshot CLOSED =
       new ElectionDriver(ELECTION, Scenarios.createClosedLog(ELECTION)).getSnapshot();

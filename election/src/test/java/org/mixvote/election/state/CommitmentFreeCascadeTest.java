@@ -74,19 +74,15 @@ class CommitmentFreeCascadeTest {
   }
 
   @Test
-  void leaseNamesTheMixersWithAWaiverAtItsGrantUnlessTheyAreTheMajority() {
+  void mixersWithAWaiverAreSlowAtOnceUnlessTheyAreTheMajority() {
     Scenarios.castAndClose(driver);
     List.of(ofMixer(3), ofMixer(4)).forEach(driver::postReady);
     List.of(ofMixer(1), ofMixer(0))
         .forEach(mixer -> driver.postMessage(mixer, MESSAGES.createWaiver(mixer)));
-    assertThat(driver.getLease().slowMixers()).isEmpty();
+    assertThat(driver.getCascade().listSlowMixers()).containsExactly(ofMixer(0), ofMixer(1));
 
-    driver.postShuffle();
     driver.postMessage(ofMixer(2), MESSAGES.createWaiver(ofMixer(2)));
-    assertThat(driver.getLease().slowMixers()).containsExactly(ofMixer(0), ofMixer(1));
-
-    driver.postShuffle();
-    assertThat(driver.getLease().slowMixers()).isEmpty();
+    assertThat(driver.getCascade().listSlowMixers()).isEmpty();
   }
 
   @Test

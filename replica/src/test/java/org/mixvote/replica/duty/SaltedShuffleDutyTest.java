@@ -75,7 +75,7 @@ class SaltedShuffleDutyTest extends TrusteeFixture {
     MIXERS.forEach(mixer -> getInterceptor(mixer).isWithheld = _ -> false);
 
     assertThat(awaitCorrectResult().acceptedShuffles()).hasSize(4).endsWith(MIXER);
-    assertThat(getCascade().getLeaseHistory().get(1).lease().slowMixers()).containsExactly(MIXER);
+    assertThat(getCascade().listSlowMixers()).containsExactly(MIXER);
   }
 
   @Test

@@ -2,7 +2,6 @@ package org.mixvote.replica.duty;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.mixvote.common.Hash;
 import org.mixvote.election.manifest.Timeouts;
@@ -45,7 +44,6 @@ class TurnTimerTest {
   }
 
   private static Lease createLease(int number) {
-    return new Lease(
-        number, TrusteeId.ofMixer(number), 1, Hash.compute(), 0, 0, 13_000, 0, List.of());
+    return new Lease(number, TrusteeId.ofMixer(number), 1, Hash.compute(), 0, 0, 13_000, 0);
   }
 }

@@ -22,15 +22,21 @@ final class ChunkPacer {
   private record Waiter(
       Delivery delivery, int priority, int recipientLimit, CompletableFuture<Void> release) {}
 
-  private final int windowSize;
+  private final int maximumWindowSize;
   private final Duration receiptTimeout;
   private final LongSupplier clockNanos;
   private final List<Waiter> waiters = new ArrayList<>();
   private final Map<Delivery, Long> releaseTimesNanos = new HashMap<>();
+  private int windowSize;
   private boolean isStopped;
 
-  /** A chunk without a receipt leaves the window after {@code receiptTimeout}. */
-  ChunkPacer(int windowSize, Duration receiptTimeout, LongSupplier clockNanos) {
+  /**
+   * A chunk without a receipt leaves the window after {@code receiptTimeout}. Each receipt within a
+   * third of that adds a chunk to the window, up to {@code maximumWindowSize}.
+   */
+  ChunkPacer(
+      int windowSize, int maximumWindowSize, Duration receiptTimeout, LongSupplier clockNanos) {
+    this.maximumWindowSize = maximumWindowSize;
     this.windowSize = windowSize;
     this.receiptTimeout = receiptTimeout;
     this.clockNanos = clockNanos;
@@ -59,7 +65,11 @@ final class ChunkPacer {
 
   void recordReceipt(TrusteeId recipient, int sequenceNumber) {
     synchronized (this) {
-      releaseTimesNanos.remove(new Delivery(recipient, sequenceNumber));
+      Long releaseTimeNanos = releaseTimesNanos.remove(new Delivery(recipient, sequenceNumber));
+      if (releaseTimeNanos != null
+          && clockNanos.getAsLong() - releaseTimeNanos < receiptTimeout.toNanos() / 3) {
+        windowSize = Math.min(windowSize + 1, maximumWindowSize);
+      }
     }
     releaseChunks();
   }

@@ -36,6 +36,9 @@ final class LeaseTransfer {
   /** The holder's chunks in flight: on busy machines, a receipt comes after 300 ms. */
   private static final int PACING_WINDOW_SIZE = 72;
 
+  /** At 250 Mbit/s, more flows lose so many packets that their timeouts double the transfer. */
+  private static final int SLOW_PACING_WINDOW_SIZE = 12;
+
   private final RelayContext context;
   private final TrusteeId holder;
   private final List<BlobShape> shapes;
@@ -62,13 +65,19 @@ final class LeaseTransfer {
       TrusteeId holder,
       List<BlobShape> shapes,
       Supplier<List<BlobReference>> loggedBlobs,
-      Set<TrusteeId> suspendedRelays) {
+      Set<TrusteeId> suspendedRelays,
+      boolean isHolderSlow) {
     this.context = context;
     this.holder = holder;
     this.shapes = shapes;
     this.loggedBlobs = loggedBlobs;
     this.suspendedRelays = suspendedRelays;
-    this.pacer = new ChunkPacer(PACING_WINDOW_SIZE, context.getRoundTimeout(), System::nanoTime);
+    this.pacer =
+        new ChunkPacer(
+            isHolderSlow ? SLOW_PACING_WINDOW_SIZE : PACING_WINDOW_SIZE,
+            PACING_WINDOW_SIZE,
+            context.getRoundTimeout(),
+            System::nanoTime);
     this.fallbackGate =
         FallbackGate.create(
             shapes.stream().mapToInt(LeaseTransfer::countChunks).sum(),

@@ -86,19 +86,20 @@ final class TransferRegistry implements AutoCloseable {
   /** Selects the relays of this trustee's shuffle of {@code inputHash}. */
   synchronized RelayAssignment assignRelays(Hash inputHash) {
     Cascade cascade = getSnapshot().cascade().orElseThrow();
+    List<TrusteeId> slowMixers = cascade.listSlowMixers();
+    // Second copies for the successor would only prolong a transfer that a slow link bounds.
     Optional<TrusteeId> successor =
         Stream.of(cascade.predictNextHolder(), cascade.predictSecondHolder())
             .flatMap(Optional::stream)
             .filter(trustee -> allowsEarlyTransfer(trustee) && !trustee.equals(context.self()))
-            .findFirst();
-    Stream<TrusteeId> slowMixers =
-        cascade.getLeaseHistory().getLast().lease().slowMixers().stream();
+            .findFirst()
+            .filter(_ -> !slowMixers.contains(context.self()));
     return RelayAssignment.create(
         context.manifest(),
         context.self(),
         inputHash,
         successor,
-        Stream.concat(suspensions.listSuspendedRelays().stream(), slowMixers));
+        Stream.concat(suspensions.listSuspendedRelays().stream(), slowMixers.stream()));
   }
 
   boolean isUnlogged(BlobReference reference) {
@@ -201,7 +202,8 @@ final class TransferRegistry implements AutoCloseable {
         holder,
         BlobShape.ofShuffle(context.manifest(), getSnapshot().turnout().voterCount()),
         () -> getSnapshot().blobs(),
-        suspensions.getRepeatedlyFaultyRelays());
+        suspensions.getRepeatedlyFaultyRelays(),
+        getSnapshot().cascade().orElseThrow().listSlowMixers().contains(holder));
   }
 
   /** Sending early needs secrets that depend on the input, which may never be leased. */

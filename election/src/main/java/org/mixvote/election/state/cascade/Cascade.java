@@ -163,6 +163,11 @@ public final class Cascade {
     return queue.hasWaiver(trustee);
   }
 
+  /** Returns the mixers with a waiver, or none if most have one. No state rule depends on it. */
+  public List<TrusteeId> listSlowMixers() {
+    return queue.listSlowMixers();
+  }
+
   /** Tells whether no lease has been granted, and the queue still has the manifest's order. */
   public boolean isFirstLeaseAwaited() {
     return queue.history().isEmpty() && cascadeClock.elapsedMs() <= getRules().queueWindowMs();

@@ -1,6 +1,5 @@
 package org.mixvote.election.state.cascade;
 
-import java.util.List;
 import org.mixvote.common.Hash;
 import org.mixvote.election.entry.Logged;
 import org.mixvote.election.entry.ShuffleMessage;
@@ -15,8 +14,6 @@ import org.mixvote.election.participant.TrusteeId;
  *     it selects the holder's re-encryption factors
  * @param expiryUptimeMs the board uptime of the grant plus {@code durationMs}; only an estimate
  *     unless leases expire by tick
- * @param slowMixers the mixers that had a waiver at the grant, by index, or none if most had one.
- *     No state rule depends on it.
  */
 public record Lease(
     int number,
@@ -26,8 +23,7 @@ public record Lease(
     int generation,
     long startTimeMs,
     long durationMs,
-    long expiryUptimeMs,
-    List<TrusteeId> slowMixers) {
+    long expiryUptimeMs) {
   /** Tells whether {@code shuffle} was logged under this lease. */
   public boolean isCompletedBy(Logged<ShuffleMessage> shuffle) {
     return holder.equals(shuffle.author()) && attempt == shuffle.message().attempt();

@@ -104,8 +104,7 @@ record LeaseQueue(
             getGeneration(holder, inputHash),
             clock.timeMs(),
             durationMs,
-            clock.uptimeMs() + durationMs,
-            listSlowMixers());
+            clock.uptimeMs() + durationMs);
     return new LeaseQueue(
         order,
         requests,
@@ -144,7 +143,7 @@ record LeaseQueue(
   }
 
   /** If most mixers have a waiver, they are not slow in comparison with the others. */
-  private List<TrusteeId> listSlowMixers() {
+  List<TrusteeId> listSlowMixers() {
     List<TrusteeId> mixers = requests.keySet().stream().filter(this::hasWaiver).toList();
     return 2L * mixers.size() > order.stream().filter(TrusteeId::isMixer).count()
         ? List.of()

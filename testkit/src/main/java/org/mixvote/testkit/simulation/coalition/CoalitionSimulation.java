@@ -57,8 +57,7 @@ public final class CoalitionSimulation {
   private static final ShuffleMessage SHUFFLE =
       new PlaceholderMessages(ELECTION)
           .createShuffle(
-              new Lease(0, MIXERS.getFirst(), 1, MANIFEST.getElectionId(), 0, 0, 0, 0, List.of()),
-              1);
+              new Lease(0, MIXERS.getFirst(), 1, MANIFEST.getElectionId(), 0, 0, 0, 0), 1);
 
   /** {@code omittedMixers} has only honest ones. */
   public record Result(long sealTimeMs, List<TrusteeId> omittedMixers) {}
