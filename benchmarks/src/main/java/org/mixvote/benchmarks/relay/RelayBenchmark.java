@@ -15,17 +15,19 @@ import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 import org.mixvote.client.board.BoardConnection;
-import org.mixvote.crypto.records.RecordLayout;
+import org.mixvote.common.Hash;
 import org.mixvote.election.manifest.Manifest;
 import org.mixvote.election.participant.Address;
 import org.mixvote.election.participant.AddressBook;
 import org.mixvote.election.participant.KeyFile;
 import org.mixvote.election.participant.Role;
 import org.mixvote.election.participant.TrusteeId;
+import org.mixvote.election.state.BlobShape;
 import org.mixvote.election.state.ElectionSnapshot;
 import org.mixvote.election.state.Turnout;
 import org.mixvote.election.state.cascade.Lease;
 import org.mixvote.election.testing.ElectionDriver;
+import org.mixvote.election.testing.PlaceholderMessages;
 import org.mixvote.election.testing.TestElection;
 import org.mixvote.tlog.blob.Blob;
 import org.mixvote.tlog.blob.BlobReference;
@@ -51,8 +53,6 @@ public final class RelayBenchmark implements AutoCloseable {
   private static final Duration LEASE_DURATION = Duration.ofSeconds(15);
   private static final int MAXIMUM_LEASE_COUNT = 4;
   private static final int EVENT_LOOP_COUNT = 4;
-  private static final List<RecordLayout> LAYOUTS =
-      List.of(RecordLayout.CIPHERTEXT_LIST, RecordLayout.SHUFFLE_REPLY);
   private static final String USAGE =
       "usage: RelayBenchmark ADDRESSES.json replica|mixer INDEX BALLOT_COUNT START_EPOCH_SECONDS";
 
@@ -62,6 +62,7 @@ public final class RelayBenchmark implements AutoCloseable {
   private final List<TrusteeId> holders;
   private final Manifest manifest;
   private final ElectionDriver driver;
+  private final PlaceholderMessages placeholders;
   private final BlobRelay relay;
   private final BoardConnection connection;
   private final HttpListener listener;
@@ -75,16 +76,20 @@ public final class RelayBenchmark implements AutoCloseable {
             addresses.replicas().size(),
             mixerCount,
             1,
-            builder -> builder.setMinimumBallotCount(1));
+            builder ->
+                builder
+                    .setMinimumBallotCount(1)
+                    .setRuleSettings(TestElection.VERSION_4_RULE_SETTINGS));
     KeyFile key = election.getKey(self);
     this.self = self;
     this.ballotCount = ballotCount;
     holders =
-        IntStream.range(0, Math.min(mixerCount, MAXIMUM_LEASE_COUNT))
+        IntStream.range(0, Math.min(mixerCount - 1, MAXIMUM_LEASE_COUNT))
             .mapToObj(TrusteeId::ofMixer)
             .toList();
     manifest = election.getManifest();
     driver = new ElectionDriver(election);
+    placeholders = new PlaceholderMessages(election);
     relay = new BlobRelay(vertx, manifest, addresses, key, RelayStorage.NONE);
     connection = BoardConnection.connectNode(vertx, manifest, addresses, key.getSigningKey());
     listener = startListener(addresses.getNodeAddress(self), key);
@@ -125,7 +130,9 @@ public final class RelayBenchmark implements AutoCloseable {
   private void runLeases(Instant startTime) throws IOException {
     startCascade();
     List<Blob> ownBlobs =
-        holders.contains(self) ? LAYOUTS.stream().map(this::generateBlob).toList() : List.of();
+        holders.contains(self)
+            ? BlobShape.ofShuffle(manifest, ballotCount).stream().map(this::generateBlob).toList()
+            : List.of();
     if (Instant.now().isAfter(startTime)) {
       throw new IllegalArgumentException("the start time " + startTime + " passed during set-up");
     }
@@ -153,8 +160,12 @@ public final class RelayBenchmark implements AutoCloseable {
     driver.openPolls();
     driver.castBallot(
         0, Collections.nCopies(manifest.getQuestions().size(), 1).toArray(Integer[]::new));
-    holders.forEach(holder -> driver.decideCommitment(holder, true));
     driver.closePolls();
+    // Each process encrypts another ballot, but all must lease the same list.
+    TrusteeId lastMixer = manifest.getCommittee(Role.MIXER).getMembers().getLast();
+    driver.postReady(lastMixer);
+    driver.postMessage(lastMixer, placeholders.createShuffle(driver.getLease(), 1, Hash.compute()));
+    driver.decideReview(driver.getCascade().getShuffles().getLast(), /* isValid= */ true);
     holders.forEach(driver::postReady);
   }
 
@@ -177,12 +188,12 @@ public final class RelayBenchmark implements AutoCloseable {
         actual.ballotContext());
   }
 
-  private Blob generateBlob(RecordLayout layout) {
+  private Blob generateBlob(BlobShape shape) {
     return MemoryBlob.generate(
-        layout.getRecordSize(),
-        layout.getRecordCount(ballotCount),
+        shape.recordSize(),
+        shape.recordCount(),
         (fromIndex, toIndex) -> {
-          byte[] records = new byte[(toIndex - fromIndex) * layout.getRecordSize()];
+          byte[] records = new byte[(toIndex - fromIndex) * shape.recordSize()];
           new SplittableRandom().nextBytes(records);
           return records;
         });

@@ -33,8 +33,8 @@ record EncodedList(RecordSource records) implements ListHandle {
   }
 
   private void decodeBatch(IndexRange range, byte[] bytes, BatchConsumer consumer) {
-    PointArray points =
-        RecordCodec.decodeSegment(range, target -> target.decode(bytes, 0, Point.BYTE_COUNT));
+    PointArray points = PointArray.allocate(range.size());
+    RecordCodec.locateErrors(range.from(), () -> points.decode(bytes, 0, Point.BYTE_COUNT));
     for (Component component : Component.values()) {
       int firstRecord = component == Component.FIRST ? 0 : size();
       IndexRange part = range.intersect(new IndexRange(firstRecord, firstRecord + size()));

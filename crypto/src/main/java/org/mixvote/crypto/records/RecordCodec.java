@@ -71,7 +71,7 @@ public final class RecordCodec {
   }
 
   /** Runs {@code decoder}, whose errors count from the record {@code firstIndex}. */
-  static void locateErrors(int firstIndex, Runnable decoder) {
+  public static void locateErrors(int firstIndex, Runnable decoder) {
     try {
       decoder.run();
     } catch (MalformedDataException exception) {
