@@ -32,6 +32,9 @@ from machine_sampler import DIRECT_OPENER, SAMPLE_FIELDS, fetch_progress, find_i
 
 SAMPLE_INTERVAL_SECONDS = 0.5
 DOWNLOAD_TIMEOUT_SECONDS = 1800
+# The driver also audits.
+DRIVER_BASE_HEAP_BYTES = 8 * 2**30
+DRIVER_HEAP_BYTES_PER_VOTER = 400
 RESULT_FILE_NAMES = ("host.json", "schedule.json", "result.json", "audit.json")
 
 
@@ -50,6 +53,12 @@ class Host:
 
     def get_name(self) -> str:
         return "%s-%d" % self.plan.get_node(self.index)
+
+    def create_directory(self) -> None:
+        self.directory.mkdir(parents=True)
+        for name in ("addresses.json", "chain.pem", "key.pem"):
+            shutil.copyfile(self.plan_directory / name, self.directory / name)
+        (self.directory / "node.log").touch()
 
     def compute_election_id(self) -> str:
         return hashlib.sha256((self.directory / "manifest.json").read_bytes()).hexdigest()
@@ -76,15 +85,15 @@ class FileServer(http.server.ThreadingHTTPServer):
     request_queue_size = 512
 
 
-def start_driver(host: Host) -> tuple[subprocess.Popen, threading.Thread]:
-    schedule = write_workload(host.plan, host.directory / "workload")
+def start_driver(host: Host, schedule: dict[str, object]) -> tuple[subprocess.Popen, threading.Thread]:
     command = (
         f"rehearse --workload workload --replicas {host.plan.replica_count} --mixers {host.plan.get_mixer_count()}"
         " --addresses addresses.json --data-directory data --no-archive --no-history --stall-timeout 3600 --json "
         + host.plan.rehearse_options
     )
+    heap_option = f"-Xmx{DRIVER_BASE_HEAP_BYTES + DRIVER_HEAP_BYTES_PER_VOTER * host.plan.get_roll_size()}"
     with (host.directory / "result.json").open("w") as result:
-        process = host.start_command(command, stdout=result, stderr=subprocess.PIPE, text=True)
+        process = host.start_command(command, heap_option, stdout=result, stderr=subprocess.PIPE, text=True)
     follower = threading.Thread(target=follow_driver, args=(host, process, schedule))
     follower.start()
     return process, follower
@@ -120,7 +129,10 @@ def download_file(host: Host, path: str) -> None:
     while True:
         try:
             with DIRECT_OPENER.open(url, timeout=30) as response:
-                (host.directory / Path(path).name).write_bytes(response.read())
+                with (host.directory / Path(path).name).open("wb") as file:
+                    shutil.copyfileobj(response, file)
+                if response.length:
+                    raise OSError(f"the last {response.length} bytes are missing")
             return
         except OSError as error:
             if time.monotonic() > deadline:
@@ -128,22 +140,32 @@ def download_file(host: Host, path: str) -> None:
             time.sleep(1)
 
 
-def start_node(host: Host) -> subprocess.Popen:
+def download_node_files(host: Host) -> None:
     download_file(host, "manifest.json")
     download_file(host, f"{host.get_name()}/key.json")
     if host.get_role() == "replica":
         download_file(host, "roll.bin")
-    return initialize_and_run(host)
 
 
-def initialize_and_run(host: Host) -> subprocess.Popen:
+def initialize_node(host: Host) -> subprocess.Popen:
     role = host.get_role()
     options = "--manifest manifest.json --key key.json --addresses addresses.json --data-directory data"
     if role == "replica":
         options += " --roll roll.bin --certificate chain.pem --certificate-key key.pem"
     with (host.directory / "node.log").open("a") as log:
-        host.run_command(f"{role} init {options} --election-id {host.compute_election_id()}", stdout=log, stderr=log)
-        return host.start_command(f"{role} run --data-directory data", stdout=log, stderr=log)
+        command = f"{role} init {options} --election-id {host.compute_election_id()}"
+        return host.start_command(command, stdout=log, stderr=log)
+
+
+def start_node_process(host: Host) -> subprocess.Popen:
+    with (host.directory / "node.log").open("a") as log:
+        return host.start_command(f"{host.get_role()} run --data-directory data", stdout=log, stderr=log)
+
+
+def initialize_and_run(host: Host) -> subprocess.Popen:
+    if exit_status := initialize_node(host).wait():
+        raise OSError(f"'mixvote {host.get_role()} init' exited with status {exit_status}")
+    return start_node_process(host)
 
 
 def inject_fault(host: Host, process: subprocess.Popen, fault: Fault) -> subprocess.Popen:
@@ -184,15 +206,16 @@ def run_host(host: Host, fault_name: str | None, fault_delay_seconds: float) -> 
         raise ValueError(f"the fault {fault_name} needs a {' or '.join(FAULT_ROLES[fault_name])}, not a {role}")
     fault = Fault(fault_name, fault_delay_seconds, node_index, host.plan.get_port(host.index)) if fault_name else None
     os.umask(0o077)
-    host.directory.mkdir(parents=True)
-    for name in ("addresses.json", "chain.pem", "key.pem"):
-        shutil.copyfile(host.plan_directory / name, host.directory / name)
-    (host.directory / "node.log").touch()
+    host.create_directory()
     pid_file = host.directory / "pid"
     pid_file.write_text(str(os.getpid()))
     signal.signal(signal.SIGTERM, lambda *_: sys.exit(0))
     try:
-        process, follower = start_driver(host) if host.index == 0 else (start_node(host), None)
+        if host.index == 0:
+            process, follower = start_driver(host, write_workload(host.plan, host.directory / "workload"))
+        else:
+            download_node_files(host)
+            process, follower = initialize_and_run(host), None
         try:
             sample_process(host, process, fault)
             if fault and process.poll() is None:

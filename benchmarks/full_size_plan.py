@@ -33,6 +33,7 @@ class Plan:
     first_port: int
     bind_host: str | None
     rehearse_options: str
+    roll_size: int | None = None
 
     def get_node(self, host_index: int) -> tuple[str, int]:
         """Returns the role of a host, and its index within that role."""
@@ -43,6 +44,9 @@ class Plan:
         if host_index <= self.replica_count:
             return "replica", host_index - 1
         return "mixer", host_index - 1 - self.replica_count
+
+    def get_roll_size(self) -> int:
+        return self.roll_size or self.voter_count
 
     def get_mixer_count(self) -> int:
         return len(self.hosts) - 1 - self.replica_count
@@ -94,13 +98,13 @@ def write_certificate(plan: Plan, directory: Path) -> None:
 def write_workload(plan: Plan, directory: Path) -> dict[str, object]:
     """Writes a new workload, and returns its closing time and the tally that it implies.
 
-    Every voter casts once, in random order. Revotes are spread over the day and favour early voters. The busiest of
-    4,000,000 casts about 50; since those go in series, many more could delay the close. The last peak_seconds run at
-    peak_rate, and everything before at fill_rate.
+    voter_count voters cast once, in random order. Revotes are spread over the day and favour early voters. The busiest
+    of 4,000,000 casts about 50; since those go in series, many more could delay the close. The last peak_seconds run
+    at peak_rate, and everything before at fill_rate.
     """
     row_count = plan.voter_count * (100 + plan.revote_percent) // 100
     fill_row_count = max(0, row_count - plan.peak_rate * plan.peak_seconds)
-    voters = random.sample(range(plan.voter_count), plan.voter_count)
+    voters = random.sample(range(plan.get_roll_size()), plan.voter_count)
     revote_rows = set(random.sample(range(1, row_count), row_count - plan.voter_count))
     latest_answers = [""] * plan.voter_count
     arrived_count, time_ms = 0, 0.0
@@ -109,16 +113,16 @@ def write_workload(plan: Plan, directory: Path) -> dict[str, object]:
         votes.write(f"time_ms,voter,action,{QUESTION_ID}\n")
         for row_index, answer in enumerate(random.choices(ANSWERS, ANSWER_WEIGHTS, k=row_count)):
             if row_index in revote_rows:
-                voter = voters[int(arrived_count * random.random() ** 1.5)]
+                arrival_index = int(arrived_count * random.random() ** 1.5)
             else:
-                voter = voters[arrived_count]
+                arrival_index = arrived_count
                 arrived_count += 1
-            latest_answers[voter] = answer
+            latest_answers[arrival_index] = answer
             time_ms += 1000 / (plan.fill_rate if row_index < fill_row_count else plan.peak_rate)
-            votes.write(f"{int(time_ms)},{voter},cast,{answer}\n")
+            votes.write(f"{int(time_ms)},{voters[arrival_index]},cast,{answer}\n")
     # A compressed day leaves no time for the rate limit of the busiest voters' revotes.
     election = {
-        "roll_size": plan.voter_count,
+        "roll_size": plan.get_roll_size(),
         "revoting_allowed": True,
         "revote_interval_ms": 0,
         "close_time_ms": int(time_ms) + 1,
@@ -130,12 +134,24 @@ def write_workload(plan: Plan, directory: Path) -> dict[str, object]:
     return {"close_time_ms": election["close_time_ms"], "tally": tally}
 
 
+def write_plan(plan: Plan, directory: Path) -> None:
+    if plan.get_mixer_count() < 1:
+        raise ValueError(f"{len(plan.hosts)} hosts leave no mixer after the driver and {plan.replica_count} replicas")
+    if plan.get_roll_size() < plan.voter_count:
+        raise ValueError(f"the roll size is {plan.roll_size}, expected at least {plan.voter_count}")
+    directory.mkdir(parents=True)
+    write_json(directory / "plan.json", asdict(plan))
+    write_json(directory / "addresses.json", build_addresses(plan))
+    write_certificate(plan, directory)
+
+
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.ArgumentDefaultsHelpFormatter)
     parser.add_argument("plan_directory", type=Path, help="a new directory; copy it to every host")
     parser.add_argument("hosts", nargs="+", help="host names or IPv4 addresses, which may repeat")
     parser.add_argument("--replica-count", type=int, default=7, help="the hosts after them are mixers")
     parser.add_argument("--voter-count", type=int, default=4_000_000, help="each voter casts a ballot")
+    parser.add_argument("--roll-size", type=int, help="the number of credentials, if above --voter-count")
     parser.add_argument("--revote-percent", type=int, default=10, help="additional casts")
     parser.add_argument("--fill-rate", type=int, default=18_000, help="casts a second before the peak")
     parser.add_argument("--peak-rate", type=int, default=2_500, help="casts a second up to the close")
@@ -145,14 +161,10 @@ def main() -> None:
     parser.add_argument("--rehearse-options", default="", help="such as --rehearse-options='--round-limit 3'")
     arguments = parser.parse_args()
     plan = Plan(**{field.name: getattr(arguments, field.name) for field in fields(Plan)})
-    if plan.get_mixer_count() < 1:
-        parser.error(f"{len(plan.hosts)} hosts leave no mixer after the driver and {plan.replica_count} replicas")
-    if arguments.plan_directory.exists():
-        parser.error(f"{arguments.plan_directory} exists")
-    arguments.plan_directory.mkdir(parents=True)
-    write_json(arguments.plan_directory / "plan.json", asdict(plan))
-    write_json(arguments.plan_directory / "addresses.json", build_addresses(plan))
-    write_certificate(plan, arguments.plan_directory)
+    try:
+        write_plan(plan, arguments.plan_directory)
+    except (OSError, ValueError) as error:
+        parser.error(str(error))
 
 
 if __name__ == "__main__":

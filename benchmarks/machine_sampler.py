@@ -1,9 +1,11 @@
 """Reads the cumulative counters of a Linux machine and of one of its processes."""
+import contextlib
 import http.client
 import json
 import os
 import shutil
 import socket
+import subprocess
 import sys
 import time
 import urllib.request
@@ -54,11 +56,49 @@ def read_counters(interface: str, directory: Path, process_id: int) -> dict[str,
     }
 
 
+def read_process_usage(process_id: int) -> dict[str, float] | None:
+    """Returns a process's memory and CPU time, or None once it has exited."""
+    try:
+        status = dict(line.split(":", 1) for line in Path(f"/proc/{process_id}/status").read_text().splitlines())
+        ticks = Path(f"/proc/{process_id}/stat").read_text().rpartition(")")[2].split()[11:13]
+        return {
+            "resident_bytes": int(status["VmRSS"].split()[0]) * 1024,
+            "anonymous_bytes": int(status["RssAnon"].split()[0]) * 1024,
+            "cpu_seconds": sum(map(int, ticks)) / os.sysconf("SC_CLK_TCK"),
+        }
+    except (OSError, KeyError):
+        return None
+
+
+def measure_disk_bytes(directory: Path, process_id: int | None) -> int:
+    """Returns the size of directory, with the deleted files there that the process maps or has open."""
+    usage = subprocess.run(["du", "-sB1", directory], capture_output=True, text=True, check=False).stdout
+    byte_counts_by_inode: dict[int, int] = {}
+    with contextlib.suppress(OSError):
+        for line in Path(f"/proc/{process_id}/maps").read_text().splitlines():
+            if f"{directory}/" in line and line.endswith("(deleted)"):
+                addresses, _, offset, _, inode = line.split()[:5]
+                start, end = (int(address, 16) for address in addresses.split("-"))
+                byte_count = int(offset, 16) + end - start
+                byte_counts_by_inode[int(inode)] = max(byte_count, byte_counts_by_inode.get(int(inode), 0))
+        for descriptor in Path(f"/proc/{process_id}/fd").iterdir():
+            with contextlib.suppress(OSError):
+                if descriptor.readlink().is_relative_to(directory) and (status := descriptor.stat()).st_nlink == 0:
+                    byte_counts_by_inode[status.st_ino] = status.st_blocks * 512
+    return int(usage.split()[0]) + sum(byte_counts_by_inode.values())
+
+
+def fetch_document(admin_port: int, path: str) -> dict | None:
+    """Returns a node's JSON document, an empty one for other content, or None without a timely success."""
+    try:
+        with DIRECT_OPENER.open(f"http://127.0.0.1:{admin_port}{path}", timeout=1) as response:
+            body = response.read()
+    except (OSError, http.client.HTTPException):
+        return None
+    return json.loads(body) if body.startswith(b"{") else {}
+
+
 def fetch_progress(admin_port: int) -> dict[str, object]:
     """Returns a trustee's phase and verified shuffle count, or nothing if it does not answer in time."""
-    try:
-        with DIRECT_OPENER.open(f"http://127.0.0.1:{admin_port}/v1/trustee", timeout=1) as response:
-            progress = json.load(response)
-    except (OSError, http.client.HTTPException):
-        return {}
-    return {key: progress.get(key) for key in ("phase", "verified_shuffle_count")}
+    progress = fetch_document(admin_port, "/v1/trustee")
+    return {key: progress.get(key) for key in ("phase", "verified_shuffle_count")} if progress else {}

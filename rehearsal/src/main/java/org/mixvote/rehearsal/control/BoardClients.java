@@ -9,6 +9,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 import org.mixvote.audit.AuditReport;
 import org.mixvote.client.archive.ArchiveWriter;
 import org.mixvote.client.audit.Audit;
@@ -35,13 +36,26 @@ public final class BoardClients implements AutoCloseable {
   /**
    * The count is odd: each endpoint takes two contexts, and would otherwise skip half the loops.
    */
-  private final Vertx vertx =
-      VertxFactory.createVertx((Runtime.getRuntime().availableProcessors() / 2) | 1);
+  private static final int EVENT_LOOP_COUNT = (Runtime.getRuntime().availableProcessors() / 2) | 1;
 
+  /** Casts need one event loop for about 12,000 a second (journal/national-run.md). */
+  private static final int MAXIMUM_CONNECTION_COUNT = 4;
+
+  private static final int MAXIMUM_IN_FLIGHT_COUNT = 32_768;
+
+  /** Below the 16,384 pending ballots at which a replica refuses revotes. */
+  private static final int MAXIMUM_IN_FLIGHT_COUNT_PER_REPLICA = 16_000;
+
+  private final Vertx vertx = VertxFactory.createVertx(EVENT_LOOP_COUNT);
   private final Manifest manifest;
   private final Duration stallTimeout;
   private final Progress progress;
   private final VoterClient client;
+
+  /** A client has one event loop for each replica, so a small board needs several clients. */
+  private final List<VoterClient> castingClients;
+
+  private final int maximumInFlightCount;
   private final BoardConnection board;
   private final BoardMonitor monitor;
 
@@ -50,7 +64,13 @@ public final class BoardClients implements AutoCloseable {
     this.manifest = manifest;
     this.stallTimeout = stallTimeouts.base();
     this.progress = progress;
-    client = VoterClient.connect(vertx, manifest, urls);
+    castingClients =
+        Stream.generate(() -> VoterClient.connect(vertx, manifest, urls))
+            .limit(Math.ceilDiv(Math.min(EVENT_LOOP_COUNT, MAXIMUM_CONNECTION_COUNT), urls.size()))
+            .toList();
+    client = castingClients.getFirst();
+    maximumInFlightCount =
+        Math.min(MAXIMUM_IN_FLIGHT_COUNT, MAXIMUM_IN_FLIGHT_COUNT_PER_REPLICA * urls.size());
     board = BoardConnection.connectPublic(vertx, manifest, urls);
     monitor = new BoardMonitor(vertx, urls, stallTimeouts, progress);
   }
@@ -88,11 +108,14 @@ public final class BoardClients implements AutoCloseable {
         ballots,
         (ballot, attempts, statements) -> {
           ballotListener.accept(ballot);
-          return client.castBallot(ballot, CAST_TIMEOUT, attempts, statements);
+          return castingClients
+              .get(ballot.getRollIndex() % castingClients.size())
+              .castBallot(ballot, CAST_TIMEOUT, attempts, statements);
         },
         changes,
         entry -> board.submitEntry(entry, CAST_TIMEOUT),
         history,
+        maximumInFlightCount,
         stallTimeout,
         progress);
   }
@@ -119,7 +142,7 @@ public final class BoardClients implements AutoCloseable {
 
   @Override
   public void close() {
-    client.close();
+    castingClients.forEach(VoterClient::close);
     board.close();
     vertx.close();
   }

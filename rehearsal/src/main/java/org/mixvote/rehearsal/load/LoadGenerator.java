@@ -26,7 +26,6 @@ import org.mixvote.tlog.checkpoint.Receipt;
  * use an instance.
  */
 public final class LoadGenerator {
-  private static final int MAXIMUM_IN_FLIGHT_COUNT = 32_768;
   private static final long MAXIMUM_WAIT_MS = 10;
 
   /** Sends one ballot, and reports each request and the statements of a refusal. */
@@ -52,8 +51,8 @@ public final class LoadGenerator {
   private final Progress progress;
   private final RowScheduler scheduler;
   private final LoadResults results;
-  private final BlockingQueue<Completion> completions =
-      new ArrayBlockingQueue<>(MAXIMUM_IN_FLIGHT_COUNT);
+  private final BlockingQueue<Completion> completions;
+  private final int maximumInFlightCount;
   private int inFlightCount;
   private int resolvedRowCount;
   private long lastProgressMicros;
@@ -65,6 +64,7 @@ public final class LoadGenerator {
       PrebuiltChanges changes,
       Function<byte[], CompletableFuture<Receipt>> changeSender,
       History history,
+      int maximumInFlightCount,
       Duration stallTimeout,
       Progress progress) {
     this.plan = plan;
@@ -73,6 +73,8 @@ public final class LoadGenerator {
     this.changes = changes;
     this.changeSender = changeSender;
     this.history = history;
+    this.maximumInFlightCount = maximumInFlightCount;
+    completions = new ArrayBlockingQueue<>(maximumInFlightCount);
     // A rate-limited revote waits for one interval even on a healthy board.
     this.stallTimeout =
         stallTimeout.plusMillis(plan.getWorkload().getElection().revoteIntervalMs());
@@ -119,7 +121,7 @@ public final class LoadGenerator {
     if (inFlightCount == 0) {
       lastProgressMicros = history.getTimeMicros();
     }
-    while (inFlightCount < MAXIMUM_IN_FLIGHT_COUNT) {
+    while (inFlightCount < maximumInFlightCount) {
       OptionalInt row = scheduler.pollRow(getTimeMs());
       if (row.isEmpty()) {
         return;
