@@ -31,7 +31,7 @@ def list_periods(directory: Path, records: dict[str, list[dict]]) -> dict[str, P
         periods[f"*restart the {restart['role']}*"] = (restart["start_time"], restart["time"])
     if "count" in periods:
         close_time = periods["count"][0]
-        steps = [step for step in read_steps([directory]) if step.end >= close_time]
+        steps = [step for step in read_steps([directory]) if step.start >= close_time - 1 and step.end > step.start]
         for step in steps:
             periods[f"*{step.trustee}: {step.name} {step.subject}*"] = (step.start, step.end)
         if starts := [step.start for step in steps if step.name in ("compute_output", "shuffle")]:

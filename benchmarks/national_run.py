@@ -1,9 +1,9 @@
 #!/usr/bin/env python3
 """Runs one election with a driver, a replica and a mixer on this machine, and measures it for national_report.py.
 
-The driver casts as fast as the replica answers. Near the end, each node is killed and restarted. A separate process
-audits the replica's URL. A node that exits is started again, so a launcher that is a symbolic link can be pointed at
-a repaired build. The work directory is kept. Needs Linux and openssl.
+The driver casts as fast as the replica answers. Near the end of a large election, each node is killed and restarted.
+A separate process audits the replica's URL. A node that exits is started again, so a launcher that is a symbolic link
+can be pointed at a repaired build. The work directory is kept. Needs Linux and openssl.
 """
 import argparse
 import json
@@ -34,8 +34,9 @@ PHASES_BY_MESSAGE = {
     "outcome reached": "check receipts",
     "auditing the replicas": "driver's audit",
 }
-# The fraction of the ballots at which each node is killed.
-KILL_FRACTIONS = {"mixer": 0.9, "replica": 0.98}
+NODE_ROLES = ("mixer", "replica")
+# Each node is killed when this many ballots remain to be cast.
+REMAINING_COUNTS_AT_KILL = {"mixer": 1_000_000, "replica": 100_000}
 
 
 @dataclass
@@ -102,7 +103,7 @@ class Run:
                 self.begin_phase(phase)
 
     def start_nodes(self) -> None:
-        for role in KILL_FRACTIONS:
+        for role in NODE_ROLES:
             host = self.hosts[role]
             download_node_files(host)
             self.processes[role] = initialize_node(host)
@@ -141,7 +142,7 @@ class Run:
                 del self.exit_times[role]
                 self.processes[role] = start_node_process(host)
         elif role not in self.kill_times:
-            if self.limits.restarts and self.ballot_count >= KILL_FRACTIONS[role] * host.plan.voter_count:
+            if 0 < host.plan.voter_count - REMAINING_COUNTS_AT_KILL[role] <= self.ballot_count:
                 process.kill()
                 process.wait()
                 self.kill_times[role] = time.time()
@@ -160,7 +161,7 @@ class Run:
         while self.processes["driver"].poll() is None:
             self.follow_driver()
             if "replica" in self.processes:
-                for role in KILL_FRACTIONS:
+                for role in NODE_ROLES:
                     self.supervise_node(role)
             elif "init" in self.phases:
                 self.start_nodes()
@@ -217,7 +218,6 @@ def main() -> None:
     parser.add_argument("--roll-size", type=int, default=50_000_000, help="the number of credentials")
     parser.add_argument("--revote-percent", type=int, default=1, help="additional casts")
     parser.add_argument("--rate", type=int, default=200_000, help="casts offered a second")
-    parser.add_argument("--restarts", action=argparse.BooleanOptionalAction, default=True, help="kill each node once")
     parser.add_argument("--first-port", type=int, default=7000, help="the first of 12 ports")
     parser.add_argument("--memory-limit-gib", type=float, default=95, help="stop above this anonymous memory")
     parser.add_argument("--disk-limit-gb", type=float, default=58, help="stop above this disk usage")

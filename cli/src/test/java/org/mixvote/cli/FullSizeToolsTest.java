@@ -41,22 +41,22 @@ class FullSizeToolsTest {
     try (PortAllocator ports = new PortAllocator()) {
       runTool(
           0,
-          "plan.py plan 127.0.0.1 127.0.0.1 127.0.0.1 --replica-count 1 --voter-count 200 --first-port "
+          "full_size_plan.py plan 127.0.0.1 127.0.0.1 127.0.0.1 --replica-count 1 --voter-count 200 --first-port "
               + ports.allocatePort());
       for (int index = 0; index < HOST_COUNT; index++) {
-        hosts.add(startTool("host.py run plan " + index + " work"));
+        hosts.add(startTool("full_size_host.py run plan " + index + " work"));
       }
       Path log = directory.resolve("work/driver-0/node.log");
       assertThat(hosts.getFirst().waitFor()).as(() -> readText(log)).isZero();
-      runTool(0, "host.py audit plan 2 work");
+      runTool(0, "full_size_host.py audit plan 2 work");
     }
     for (int index = 0; index < HOST_COUNT; index++) {
-      runTool(0, "host.py collect plan " + index + " work");
+      runTool(0, "full_size_host.py collect plan " + index + " work");
     }
 
     assertThat(directory.resolve("work/driver-0/data/archive")).doesNotExist();
     assertThat(directory.resolve("work/driver-0/data/history.jsonl")).doesNotExist();
-    assertThat(runTool(0, "report.py results"))
+    assertThat(runTool(0, "full_size_report.py results"))
         .contains(
             "200 ballots and 1 shuffles",
             "Driver: exact",
@@ -65,7 +65,26 @@ class FullSizeToolsTest {
             "| Last `decrypt` | 2 |");
     Path schedule = directory.resolve("results/driver-0/schedule.json");
     Files.writeString(schedule, readText(schedule).replace("\"yes\": ", "\"yes\": 1"));
-    assertThat(runTool(1, "report.py results")).contains("Driver: FAILED", "mixer 0: FAILED");
+    assertThat(runTool(1, "full_size_report.py results"))
+        .contains("Driver: FAILED", "mixer 0: FAILED");
+  }
+
+  @Test
+  void nationalReportComparesBothAuditsWithTheWorkload() throws Exception {
+    writeLauncher();
+    try (PortAllocator ports = new PortAllocator()) {
+      runTool(
+          0,
+          "national_run.py work --ballot-count 200 --roll-size 250 --first-port "
+              + ports.allocatePort());
+    }
+
+    assertThat(runTool(0, "national_report.py work"))
+        .contains(
+            "driver: exact {'counted': 200, 'replaced': 2,", "audit: exact", "| audit by URL |");
+    Path expected = directory.resolve("work/expected.json");
+    Files.writeString(expected, readText(expected).replace("\"yes\": ", "\"yes\": 1"));
+    assertThat(runTool(1, "national_report.py work")).contains("driver: FAILED", "audit: FAILED");
   }
 
   private void writeLauncher() throws IOException {
@@ -80,7 +99,7 @@ class FullSizeToolsTest {
 
   private Process startTool(String command) throws IOException {
     List<String> words = new ArrayList<>(List.of(command.split(" ", -1)));
-    words.set(0, TOOL_DIRECTORY.resolve("full_size_" + words.getFirst()).toString());
+    words.set(0, TOOL_DIRECTORY.resolve(words.getFirst()).toString());
     words.addAll(0, List.of("python3", "-B"));
     return new ProcessBuilder(words)
         .directory(directory.toFile())

@@ -23,6 +23,12 @@ final class Inbox implements PeerListener {
   private static final int PEER_INPUT_COUNT_PER_STEP = 4;
   private static final int SUBMISSION_COUNT_PER_STEP = 512;
 
+  /**
+   * A board's only replica delays no peer's message, and under load each of its steps decides a
+   * block, so this is the number of entries that share the block's fsyncs.
+   */
+  private static final int SUBMISSION_COUNT_PER_STEP_WITHOUT_PEERS = 4096;
+
   private record Input(Consumer<ReplicaCore> action, long byteCount) {}
 
   private final class InputQueue {
@@ -102,6 +108,10 @@ final class Inbox implements PeerListener {
       continuations.remove().run();
     }
     peerQueues.forEach(queue -> queue.deliverInputs(core, PEER_INPUT_COUNT_PER_STEP));
-    submissions.deliverInputs(core, SUBMISSION_COUNT_PER_STEP);
+    submissions.deliverInputs(
+        core,
+        peerQueues.size() == 1
+            ? SUBMISSION_COUNT_PER_STEP_WITHOUT_PEERS
+            : SUBMISSION_COUNT_PER_STEP);
   }
 }

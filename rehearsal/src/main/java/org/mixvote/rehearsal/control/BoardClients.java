@@ -43,8 +43,8 @@ public final class BoardClients implements AutoCloseable {
 
   private static final int MAXIMUM_IN_FLIGHT_COUNT = 32_768;
 
-  /** Below the 16,384 pending ballots at which a replica refuses revotes. */
-  private static final int MAXIMUM_IN_FLIGHT_COUNT_PER_REPLICA = 16_000;
+  /** What a replica keeps in consensus. In a longer backlog, first ballots starve revotes. */
+  private static final int MAXIMUM_IN_FLIGHT_COUNT_PER_REPLICA = 8192;
 
   private final Vertx vertx = VertxFactory.createVertx(EVENT_LOOP_COUNT);
   private final Manifest manifest;
