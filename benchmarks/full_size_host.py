@@ -32,7 +32,10 @@ from machine_sampler import DIRECT_OPENER, SAMPLE_FIELDS, fetch_progress, find_i
 
 SAMPLE_INTERVAL_SECONDS = 0.5
 DOWNLOAD_TIMEOUT_SECONDS = 1800
-# The driver also audits.
+# The driver also audits. Its heap grows only with its live data, so that nodes can share its machine.
+DRIVER_JAVA_OPTIONS = (
+    "-Xmn1g -XX:+UnlockExperimentalVMOptions -XX:G1ExpandByPercentOfAvailable=0 -XX:MinHeapFreeRatio=10"
+)
 DRIVER_BASE_HEAP_BYTES = 8 * 2**30
 DRIVER_HEAP_BYTES_PER_VOTER = 400
 RESULT_FILE_NAMES = ("host.json", "schedule.json", "result.json", "audit.json")
@@ -91,9 +94,10 @@ def start_driver(host: Host, schedule: dict[str, object]) -> tuple[subprocess.Po
         " --addresses addresses.json --data-directory data --no-archive --no-history --stall-timeout 3600 --json "
         + host.plan.rehearse_options
     )
-    heap_option = f"-Xmx{DRIVER_BASE_HEAP_BYTES + DRIVER_HEAP_BYTES_PER_VOTER * host.plan.get_roll_size()}"
+    heap_bytes = DRIVER_BASE_HEAP_BYTES + DRIVER_HEAP_BYTES_PER_VOTER * host.plan.get_roll_size()
+    java_options = f"{DRIVER_JAVA_OPTIONS} -Xmx{heap_bytes}"
     with (host.directory / "result.json").open("w") as result:
-        process = host.start_command(command, heap_option, stdout=result, stderr=subprocess.PIPE, text=True)
+        process = host.start_command(command, java_options, stdout=result, stderr=subprocess.PIPE, text=True)
     follower = threading.Thread(target=follow_driver, args=(host, process, schedule))
     follower.start()
     return process, follower
@@ -157,9 +161,9 @@ def initialize_node(host: Host) -> subprocess.Popen:
         return host.start_command(command, stdout=log, stderr=log)
 
 
-def start_node_process(host: Host) -> subprocess.Popen:
+def start_node_process(host: Host, java_options: str = "") -> subprocess.Popen:
     with (host.directory / "node.log").open("a") as log:
-        return host.start_command(f"{host.get_role()} run --data-directory data", stdout=log, stderr=log)
+        return host.start_command(f"{host.get_role()} run --data-directory data", java_options, stdout=log, stderr=log)
 
 
 def initialize_and_run(host: Host) -> subprocess.Popen:

@@ -102,6 +102,9 @@ class Run:
             if phase not in self.phases and f"] {message}" in log:
                 self.begin_phase(phase)
 
+    def start_node(self, role: str) -> None:
+        self.processes[role] = start_node_process(self.hosts[role], f"-Xmx{self.limits.node_heap_gib}g")
+
     def start_nodes(self) -> None:
         for role in NODE_ROLES:
             host = self.hosts[role]
@@ -109,7 +112,7 @@ class Run:
             self.processes[role] = initialize_node(host)
             if exit_status := self.wait_for_exit(role):
                 raise OSError(f"'{role} init' exited with status {exit_status}")
-            self.processes[role] = start_node_process(host)
+            self.start_node(role)
         driver_directory = self.hosts["driver"].directory
         for path in (self.hosts["replica"].directory / "roll.bin", driver_directory / "workload/votes.csv"):
             path.unlink()
@@ -140,13 +143,13 @@ class Run:
                 self.write_record("exit", role=role, status=process.returncode)
             elif time.time() - self.exit_times[role] > RESTART_DELAY_SECONDS:
                 del self.exit_times[role]
-                self.processes[role] = start_node_process(host)
+                self.start_node(role)
         elif role not in self.kill_times:
             if 0 < host.plan.voter_count - REMAINING_COUNTS_AT_KILL[role] <= self.ballot_count:
                 process.kill()
                 process.wait()
                 self.kill_times[role] = time.time()
-                self.processes[role] = start_node_process(host)
+                self.start_node(role)
         elif role not in self.recovered_roles and self.is_working(role):
             self.recovered_roles.add(role)
             self.write_record("restart", role=role, start_time=self.kill_times[role])
@@ -160,7 +163,11 @@ class Run:
         self.processes["driver"], follower = start_driver(driver, schedule)
         while self.processes["driver"].poll() is None:
             self.follow_driver()
-            if "replica" in self.processes:
+            if "check receipts" in self.phases:
+                # Its memory is needed for the audits.
+                self.processes["mixer"].terminate()
+                self.supervise_node("replica")
+            elif "replica" in self.processes:
                 for role in NODE_ROLES:
                     self.supervise_node(role)
             elif "init" in self.phases:
@@ -219,6 +226,7 @@ def main() -> None:
     parser.add_argument("--revote-percent", type=int, default=1, help="additional casts")
     parser.add_argument("--rate", type=int, default=200_000, help="casts offered a second")
     parser.add_argument("--first-port", type=int, default=7000, help="the first of 12 ports")
+    parser.add_argument("--node-heap-gib", type=int, default=36, help="the heap limit of each node")
     parser.add_argument("--memory-limit-gib", type=float, default=95, help="stop above this anonymous memory")
     parser.add_argument("--disk-limit-gb", type=float, default=58, help="stop above this disk usage")
     signal.signal(signal.SIGTERM, lambda *_: sys.exit(1))
