@@ -10,7 +10,7 @@ import org.mixvote.tlog.checkpoint.CertifiedCheckpoint;
 /**
  * A finished election as recomputed from its board, up to {@code checkpoint}. The last three
  * components end at the entry that fixed the outcome, so every later checkpoint gives the same
- * ones.
+ * ones. {@code state} has released its credentials.
  */
 public record AuditedElection(
     Manifest manifest,

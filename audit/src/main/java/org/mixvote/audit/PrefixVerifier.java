@@ -103,6 +103,7 @@ final class PrefixVerifier {
     }
     state.requirePrefixOf(log, identity);
     scanEntries(log, entries -> applyEntries(log, entries));
+    election.releaseCredentialsIfClosed();
     return getSnapshot();
   }
 
