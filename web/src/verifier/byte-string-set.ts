@@ -36,7 +36,7 @@ export class ByteStringSet {
     return true;
   }
 
-  private getKey(insertionIndex: number): Uint8Array {
+  getKey(insertionIndex: number): Uint8Array {
     const segment = this.segments[Math.floor(insertionIndex / SEGMENT_KEY_COUNT)]!;
     const offset = (insertionIndex % SEGMENT_KEY_COUNT) * this.keyByteCount;
     return segment.subarray(offset, offset + this.keyByteCount);

@@ -24,19 +24,28 @@ import { CurrentBallots } from "./current-ballots";
 import type { EntryLocation } from "./trustee-entry";
 
 const NO_BALLOT_HASH = new Uint8Array(HASH_BYTE_COUNT);
+const ROLL_INDEX_BYTE_COUNT = 4;
 const REVOTE_BURST_SIZE = 20;
 const MAXIMUM_REISSUE_COUNT = 15;
 const MAXIMUM_REGISTRAR_COUNT = 8;
 /** In the order of their encoding. */
 const REVOCATION_REASONS = ["paper", "ineligible"] as const;
 
-/** The credentials' keys and current ballots. Its maps are keyed by roll index. */
+function prefixRollIndex(rollIndex: number, key: Uint8Array): Uint8Array {
+  return concatBytes(encodeUint(rollIndex, ROLL_INDEX_BYTE_COUNT), key);
+}
+
+/** The credentials' keys and current ballots. It uses no `Map`, which holds at most 2^24 entries. */
 export class BallotBox {
   readonly currentBallots: CurrentBallots;
   readonly revocationCounts = { paper: 0, ineligible: 0 };
   /** 1 for each revoked roll index. */
   private readonly revocationFlags: Uint8Array;
-  private readonly reissuedKeys = new Map<number, Uint8Array[]>();
+  /** Each element is a roll index followed by a key that a reissue gave it. */
+  private readonly reissuedKeys = new ByteStringSet(ROLL_INDEX_BYTE_COUNT + POINT_BYTE_COUNT);
+  /** By roll index: the number of reissues, and the last one's insertion index in `reissuedKeys`. */
+  private readonly reissueCounts: Uint8Array;
+  private readonly lastReissueIndexes: Uint32Array;
   private readonly ephemeralKeys = new ByteStringSet(POINT_BYTE_COUNT);
   private readonly replacedHashes = new ByteStringSet(HASH_BYTE_COUNT);
 
@@ -47,6 +56,8 @@ export class BallotBox {
   ) {
     this.currentBallots = new CurrentBallots(election.manifest.roll.size);
     this.revocationFlags = new Uint8Array(election.manifest.roll.size);
+    this.reissueCounts = new Uint8Array(election.manifest.roll.size);
+    this.lastReissueIndexes = new Uint32Array(election.manifest.roll.size);
     this.replacedHashes.add(NO_BALLOT_HASH);
   }
 
@@ -115,20 +126,21 @@ export class BallotBox {
       );
     });
     this.requireCurrentKey(rollIndex, replacedKey);
-    const keys = this.listKeys(rollIndex);
     requireCheck(
-      keys.length <= MAXIMUM_REISSUE_COUNT,
+      this.reissueCounts[rollIndex]! < MAXIMUM_REISSUE_COUNT,
       "limit_reached",
       `roll index ${rollIndex} has had ${MAXIMUM_REISSUE_COUNT} reissues`,
     );
     const sum = sumPoints(parts.map((part) => part.key));
     const newKey = encodePoint(sum);
     requireCheck(
-      !sum.is0() && !keys.some((key) => equalBytes(key, newKey)),
+      !sum.is0() && !this.hasHadKey(rollIndex, newKey),
       "invalid_content",
       `the new key is the identity or an earlier key of roll index ${rollIndex}`,
     );
-    this.reissuedKeys.set(rollIndex, [...keys, newKey]);
+    this.reissueCounts[rollIndex]!++;
+    this.lastReissueIndexes[rollIndex] = this.reissuedKeys.size;
+    this.reissuedKeys.add(prefixRollIndex(rollIndex, newKey));
   }
 
   applyRevocation(reader: ByteReader): void {
@@ -178,11 +190,20 @@ export class BallotBox {
     return Math.max(rateLimitTime, this.clock.time) + intervalMs;
   }
 
-  /** Returns every key that the roll index has had, the current one last. */
-  private listKeys(rollIndex: number): Uint8Array[] {
-    const offset = rollIndex * POINT_BYTE_COUNT;
+  private getRollKey(rollIndex: number): Uint8Array {
+    return this.roll.subarray(rollIndex * POINT_BYTE_COUNT, (rollIndex + 1) * POINT_BYTE_COUNT);
+  }
+
+  private getCurrentKey(rollIndex: number): Uint8Array {
+    if (this.reissueCounts[rollIndex] === 0) return this.getRollKey(rollIndex);
+    const element = this.reissuedKeys.getKey(this.lastReissueIndexes[rollIndex]!);
+    return element.subarray(ROLL_INDEX_BYTE_COUNT);
+  }
+
+  private hasHadKey(rollIndex: number, key: Uint8Array): boolean {
     return (
-      this.reissuedKeys.get(rollIndex) ?? [this.roll.subarray(offset, offset + POINT_BYTE_COUNT)]
+      equalBytes(this.getRollKey(rollIndex), key) ||
+      this.reissuedKeys.has(prefixRollIndex(rollIndex, key))
     );
   }
 
@@ -198,10 +219,9 @@ export class BallotBox {
       "revoked_index",
       `roll index ${rollIndex} is revoked`,
     );
-    const matches = this.listKeys(rollIndex).map((candidate) => equalBytes(candidate, key));
-    requireCheck(
-      matches.at(-1),
-      matches.includes(true) ? "revoked_credential" : "unknown_credential",
+    if (equalBytes(this.getCurrentKey(rollIndex), key)) return;
+    throw new VerificationError(
+      this.hasHadKey(rollIndex, key) ? "revoked_credential" : "unknown_credential",
       `the key is not the current one of roll index ${rollIndex}`,
     );
   }
