@@ -2,16 +2,9 @@ import assert from "node:assert/strict";
 import { test } from "node:test";
 import vectors from "../../docs/specification/vectors-bayer-groth.json";
 import { concatBytes, hex } from "../src/protocol/encoding";
-import {
-  encodePoint,
-  encodeScalar,
-  GENERATOR,
-  reduceToScalar,
-  SCALAR_FIELD,
-} from "../src/protocol/group";
+import { encodePoint } from "../src/protocol/group";
 import { computeBlobId } from "../src/verifier/board/blobs";
 import { wrapRecords } from "../src/verifier/board/records";
-import { decodePoint } from "../src/verifier/math/points";
 import { deriveCommitmentKey } from "../src/verifier/proofs/bayer-groth/commitment-key";
 import {
   computeDimensions,
@@ -21,6 +14,7 @@ import {
 import { hashStatement, type Statement } from "../src/verifier/proofs/bayer-groth/transcript";
 import { CURRENT_THREAD_RUNNER } from "../src/verifier/threads/tasks";
 import { prepareBayerGrothCheck } from "../src/verifier/transcript/bayer-groth";
+import { incrementField, replaceBytes } from "./verifier/fields";
 
 type Cascade = (typeof vectors.cascades)[number];
 type Blobs = Record<"input" | "output" | "proof", Uint8Array>;
@@ -93,21 +87,6 @@ function listFields({ m, n, r, l }: Dimensions): Field[] {
     ["kMr", 32, "base.mask"],
     ["kTau", 32, "list.sum"],
   ];
-}
-
-/** Returns another valid encoding of a point or a scalar. */
-function incrementField(bytes: Uint8Array): Uint8Array {
-  return bytes.length === 33
-    ? encodePoint(decodePoint(bytes).add(GENERATOR))
-    : encodeScalar(SCALAR_FIELD.add(reduceToScalar(bytes), 1n));
-}
-
-function replaceBytes(bytes: Uint8Array, offset: number, replacement: Uint8Array): Uint8Array {
-  return concatBytes(
-    bytes.subarray(0, offset),
-    replacement,
-    bytes.subarray(offset + replacement.length),
-  );
 }
 
 for (const cascade of vectors.cascades) {

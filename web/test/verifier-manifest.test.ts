@@ -3,7 +3,6 @@ import assert from "node:assert/strict";
 import { test } from "node:test";
 import { computeHash, utf8ToBytes } from "../src/protocol/encoding";
 import { verifyManifest } from "../src/verifier/election";
-import { MAXIMUM_TERELIUS_WIKSTROM_ROLL_SIZE } from "../src/verifier/limits";
 import { parseManifest } from "../src/verifier/manifest-schema";
 import { parseEpochMs, tryParseEpochNanoseconds } from "../src/verifier/time";
 import vectors from "./client-vectors.json";
@@ -197,15 +196,11 @@ test("parses exactly the canonical times", () => {
   }
 });
 
-test("the second verifier refuses a roll above its limit before it reads the roll", async () => {
-  const board = new BoardBuilder({ rollSize: MAXIMUM_TERELIUS_WIKSTROM_ROLL_SIZE + 1 });
-  const { failure } = await verifyFiles(board.finishArchive(), board.election.id);
-  assert.match(failure!, /^verifier\.limit: the roll size 250001 /);
-});
-
-test("the limit does not apply to the Bayer-Groth proof", async () => {
-  const rollSize = MAXIMUM_TERELIUS_WIKSTROM_ROLL_SIZE + 1;
-  const board = new BoardBuilder({ rollSize, shuffle: BAYER_GROTH });
-  const { failure } = await verifyFiles(board.finishArchive(), board.election.id);
-  assert.match(failure!, /^blob\.descriptor: .* 250001 records/);
-});
+for (const shuffle of [undefined, BAYER_GROTH]) {
+  test(`the largest roll of its version is read, with the proof ${shuffle?.proof ?? "of version 1"}`, async () => {
+    const rollSize = shuffle ? 2 ** 26 : 20_000_000;
+    const board = new BoardBuilder({ rollSize, shuffle });
+    const { failure } = await verifyFiles(board.finishArchive(), board.election.id);
+    assert.match(failure!, new RegExp(`^blob\\.descriptor: .* ${rollSize} records`));
+  });
+}

@@ -15,7 +15,7 @@ import {
 import { sumTerms, zipTerms } from "../src/verifier/math/multiplication";
 import { BASE_FIELD, tryDecompressPoint } from "../src/verifier/math/points";
 import { areSatisfied, deriveWeights, type Equation } from "../src/verifier/proofs/equations";
-import { applyKeepList } from "../src/verifier/proofs/terelius-wikstrom-shuffle";
+import { isKept, verifyKeepList } from "../src/verifier/proofs/terelius-wikstrom-shuffle";
 import { isSignedBy } from "../src/verifier/signatures";
 
 function deriveScalar(seed: number): bigint {
@@ -122,9 +122,11 @@ test("decompresses exactly the canonical encodings", () => {
 });
 
 test("a keep list needs exactly N flags, all on the roll", () => {
-  const commitment = [1n, 2n, 3n].map(multiplyGenerator);
-  const applyFlags = (flags: number) => applyKeepList(commitment, Uint8Array.of(flags), 2);
-  assert.deepEqual(applyFlags(0b110), commitment.slice(1));
+  const applyFlags = (flags: number) => {
+    verifyKeepList(Uint8Array.of(flags), 3, 2);
+    return [0, 1, 2].filter((index) => isKept(Uint8Array.of(flags), index));
+  };
+  assert.deepEqual(applyFlags(0b110), [1, 2]);
   assert.throws(() => applyFlags(0b111), /sets 3 flags, expected 2/);
   assert.throws(() => applyFlags(0b1110), /beyond the roll/);
 });

@@ -6,27 +6,21 @@ import version4 from "../../docs/specification/vectors-4.json";
 import version1 from "../../docs/specification/vectors.json";
 import { computeHash, concatBytes, hex } from "../src/protocol/encoding";
 import { encodePoint, encodeScalar, GENERATOR } from "../src/protocol/group";
-import { hashLeaf } from "../src/protocol/merkle";
-import { hasCommitments, verifyManifest } from "../src/verifier/election";
-import { decodeRecords, IDENTITY } from "../src/verifier/math/points";
+import { readAllRecords } from "../src/verifier/board/records";
+import { hasCommitments } from "../src/verifier/election";
+import { IDENTITY } from "../src/verifier/math/points";
 import { hashTree } from "../src/verifier/proofs/byte-tree";
 import { evaluateCommitments } from "../src/verifier/proofs/key-generation";
-import {
-  computeRho,
-  deriveExponents,
-  deriveGenerators,
-  queryOracle,
-} from "../src/verifier/proofs/oracle";
-import { ElectionState } from "../src/verifier/state/election-state";
+import { computeRho, deriveExponents, queryOracle } from "../src/verifier/proofs/oracle";
+import { CURRENT_THREAD_RUNNER } from "../src/verifier/threads/tasks";
+import { deriveParameters } from "../src/verifier/transcript/terelius-wikstrom";
 import { verifyFiles } from "./verifier/samples";
+import { replayVectors } from "./verifier/vectors";
 
 for (const [index, vectors] of [version1, version2, version3, version4].entries()) {
   const version = index + 1;
   const values: Record<string, string> = vectors.values;
-  const files = new Map(
-    Object.entries(vectors.files).map(([path, text]) => [path, hex.decode(text)]),
-  );
-  const election = verifyManifest(files.get("manifest.json")!, hex.decode(vectors.election_id));
+  const { files, election, state } = replayVectors(vectors);
 
   function assertValue(name: string, ...parts: Uint8Array[]): void {
     assert.equal(hex.encode(concatBytes(...parts)), values[name], name);
@@ -43,7 +37,7 @@ for (const [index, vectors] of [version1, version2, version3, version4].entries(
   });
 
   if (hasCommitments(election))
-    test(`reproduces the vectors of the hash inputs, version ${version}`, () => {
+    test(`reproduces the vectors of the hash inputs, version ${version}`, async () => {
       for (const [name, tree] of Object.entries({
         "the scalar 1": 1n,
         G: GENERATOR,
@@ -54,19 +48,20 @@ for (const [index, vectors] of [version1, version2, version3, version4].entries(
       }
       const rho = computeRho(election.id);
       assertValue("rho", rho);
-      assertValue('RO("generators")', queryOracle(rho, "generators"));
-      assertValue("h", ...deriveGenerators(rho, election.manifest.roll.size).map(encodePoint));
+      assertValue('RO("generators")', await queryOracle(rho, "generators"));
+      for (const segmentLength of [1, 100]) {
+        const { generators } = await deriveParameters(
+          { ...CURRENT_THREAD_RUNNER, segmentLength },
+          election.id,
+          election.manifest.roll.size,
+        );
+        assertValue("h", await readAllRecords(generators));
+      }
       assertValue("the first 3 of exponents(rho)", ...deriveExponents(rho, 3).map(encodeScalar));
       assertValue("mixer 0: author", election.committees.mixer.members[0]!.authorHash);
     });
 
   test(`reproduces the vectors of the state, version ${version}`, () => {
-    const state = new ElectionState(election, files.get(`blob/${election.manifest.roll.hash}/0`)!);
-    const [, bundle] = [...files].find(([path]) => path.startsWith("tile/entries/"))!;
-    decodeRecords(bundle, (reader) => reader.readBytes(reader.readUint(2))).forEach(
-      (entry, logIndex) =>
-        state.applyEntry(entry, { logIndex, entryHash: hex.encode(hashLeaf(entry)) }),
-    );
     for (const [role, ceremony] of Object.entries(state.ceremonies)) {
       const commitments = ceremony.sumCommitments();
       assertValue(

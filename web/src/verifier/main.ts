@@ -10,7 +10,6 @@ import { MAXIMUM_RECEIPT_BYTE_COUNT } from "../protocol/receipt";
 import { decodeReceiptFile } from "../protocol/receipt-file";
 import { openSource } from "./board/source";
 import { parseTextFile } from "./failure";
-import { MAXIMUM_TERELIUS_WIKSTROM_ROLL_SIZE } from "./limits";
 import { formatReport } from "./report";
 import { serveTasks, WORKER_HEAP_MIB, WorkerPool } from "./threads/worker-pool";
 import type { ProgressListener } from "./transcript/context";
@@ -32,8 +31,7 @@ Verifies a whole election, independently of mixvote audit.
   --version          Show the version
 
 Exit status: 0 verified, 1 not verified (an unfinished election too), 2 wrong usage
-or an invalid receipt file.
-Limit: ${MAXIMUM_TERELIUS_WIKSTROM_ROLL_SIZE} credentials, only in elections with the Terelius-Wikström proof.`;
+or an invalid receipt file.`;
 
 function readReceipt(file: string): string {
   if (statSync(file).size > MAXIMUM_RECEIPT_BYTE_COUNT) {

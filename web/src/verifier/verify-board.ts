@@ -8,10 +8,9 @@ import type { BlobReference } from "./board/blobs";
 import { wrapRecords } from "./board/records";
 import type { BoardSource } from "./board/source";
 import { TiledLog } from "./board/tiled-log";
-import { type Election, hasCommitments, verifyManifest } from "./election";
+import { type Election, verifyManifest } from "./election";
 import { FactsRecorder } from "./facts/recorder";
 import { EntryError, type Misconduct, parseTextFile } from "./failure";
-import { MAXIMUM_TERELIUS_WIKSTROM_ROLL_SIZE } from "./limits";
 import { buildFailureReport, buildSuccessReport, type CheckResult, type Report } from "./report";
 import { ElectionState } from "./state/election-state";
 import { findInvalidPoint } from "./threads/segments";
@@ -72,12 +71,6 @@ async function readRoll(
   blobs: BlobReader,
   election: Election,
 ): Promise<Uint8Array> {
-  const { size } = election.manifest.roll;
-  requireCheck(
-    !hasCommitments(election) || size <= MAXIMUM_TERELIUS_WIKSTROM_ROLL_SIZE,
-    "verifier.limit",
-    `the roll size ${size} exceeds this verifier's limit of ${MAXIMUM_TERELIUS_WIKSTROM_ROLL_SIZE} for the Terelius-Wikström proof; use mixvote audit`,
-  );
   const roll = await blobs.readBlob(getRollReference(election));
   const index = await findInvalidPoint(runner, wrapRecords(roll, POINT_BYTE_COUNT), {
     isIdentityAllowed: false,

@@ -30,6 +30,23 @@ export function sliceRecords(list: RecordList, startIndex: number, endIndex: num
   };
 }
 
+/** Returns the `byteCount` bytes at `offset` of each record. */
+export function selectField(list: RecordList, offset: number, byteCount: number): RecordList {
+  return {
+    recordSize: byteCount,
+    recordCount: list.recordCount,
+    async readRecords(startIndex, endIndex) {
+      const records = await list.readRecords(startIndex, endIndex);
+      const fields = new Uint8Array((endIndex - startIndex) * byteCount);
+      for (let index = 0; index < endIndex - startIndex; index++) {
+        const start = index * list.recordSize + offset;
+        fields.set(records.subarray(start, start + byteCount), index * byteCount);
+      }
+      return fields;
+    },
+  };
+}
+
 export function splitCiphertexts(list: RecordList): CiphertextLists {
   const ballotCount = list.recordCount / 2;
   return [sliceRecords(list, 0, ballotCount), sliceRecords(list, ballotCount, 2 * ballotCount)];

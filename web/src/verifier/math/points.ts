@@ -51,12 +51,6 @@ export function decodeRecords<T>(bytes: Uint8Array, readRecord: (reader: ByteRea
   return records;
 }
 
-/** Decodes a list of ciphertexts into its first points and its second points. */
-export function decodeCiphertexts(bytes: Uint8Array): [Point[], Point[]] {
-  const points = decodeRecords(bytes, readPoint);
-  return [points.slice(0, points.length / 2), points.slice(points.length / 2)];
-}
-
 /** Returns the index of the first record that is no point, or is `O` although that is forbidden. */
 export function findInvalidRecord(input: { records: Uint8Array; isIdentityAllowed: boolean }) {
   const index = decodeRecords(input.records, (reader) =>

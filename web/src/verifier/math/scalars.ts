@@ -9,3 +9,7 @@ export function listPowers(base: bigint, count: number, factor = 1n): bigint[] {
   }
   return powers;
 }
+
+export function multiplyScalars(factors: bigint[]): bigint {
+  return factors.reduce((product, factor) => SCALAR_FIELD.mul(product, factor), 1n);
+}

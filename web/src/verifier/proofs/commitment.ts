@@ -1,20 +1,36 @@
 /** The proof of a permutation commitment (PoSC), in the symbols of docs/specification/proofs.md. */
-import { type ByteReader, computeHash, encodeLabel } from "../../protocol/encoding";
-import { GENERATOR as G, readScalar, reduceToScalar, SCALAR_FIELD } from "../../protocol/group";
-import { runAsCheck } from "../failure";
+import { type ByteReader, computeHash, encodeLabel, requireCheck } from "../../protocol/encoding";
+import { encodePoint, GENERATOR as G, readScalar } from "../../protocol/group";
 import { sumPoints, sumTerms, zipTerms } from "../math/multiplication";
-import { decodeRecords, decodeValue, readPoint } from "../math/points";
-import { type Equation, requireEquation, requireEquations } from "./equations";
-import { computeRho, deriveExponents, deriveGenerators, queryOracle } from "./oracle";
+import { decodePoint, decodeRecords, readPoint } from "../math/points";
+import { multiplyScalars } from "../math/scalars";
+import { areSatisfied, type Equation, requireEquation } from "./equations";
+import { deriveExponents } from "./oracle";
 import { buildSchnorrEquation, readSchnorrProof } from "./sigma";
 
-export interface CommitmentInput {
-  electionId: Uint8Array;
-  authorHash: Uint8Array;
-  commitment: Uint8Array;
-  proofRecords: Uint8Array;
-  proof: Uint8Array;
+export interface Challenges {
+  seed: Uint8Array;
+  v: bigint;
 }
+
+/** The records of consecutive indexes. */
+export interface CommitmentSegment extends Challenges {
+  startIndex: number;
+  u: Uint8Array;
+  h: Uint8Array;
+  proofRecords: Uint8Array;
+  /** `B_(startIndex-1)` */
+  previousB: Uint8Array;
+}
+
+export interface CommitmentStatement extends Challenges {
+  authorHash: Uint8Array;
+  /** `h_0` and `B_(N0-1)` */
+  firstH: Uint8Array;
+  lastB: Uint8Array;
+}
+
+export type CommitmentPart = ReturnType<typeof sumCommitmentSegment>;
 
 export function readCommitmentProof(reader: ByteReader) {
   return {
@@ -37,35 +53,51 @@ function readProofRecord(reader: ByteReader) {
   };
 }
 
-export function verifyCommitment(input: CommitmentInput): void {
-  const proof = decodeValue(input.proof, readCommitmentProof);
-  const { aPrime, cPrime, dPrime, kA, kC, kD } = proof;
-  const { u, records } = runAsCheck("commitment.encoding", () => ({
-    u: decodeRecords(input.commitment, readPoint),
-    records: decodeRecords(input.proofRecords, readProofRecord),
-  }));
-  const b = records.map((record) => record.b);
-  const bPrime = records.map((record) => record.bPrime);
-  const negatedKE = records.map((record) => -record.kE);
-
-  const rho = computeRho(input.electionId);
-  const h = deriveGenerators(rho, u.length);
-  const seed = queryOracle(rho, [G, h, u]);
-  const e = deriveExponents(seed, u.length);
-  const v = reduceToScalar(queryOracle(rho, [seed, [b, aPrime, bPrime, cPrime, dPrime]]));
+/** Checks the segment's part of `posc.chain`, and returns its parts of the other equations. */
+export function sumCommitmentSegment(segment: CommitmentSegment) {
+  const { seed, v, startIndex } = segment;
+  const u = decodeRecords(segment.u, readPoint);
+  const h = decodeRecords(segment.h, readPoint);
+  const records = decodeRecords(segment.proofRecords, readProofRecord);
+  const e = deriveExponents(seed, u.length, startIndex);
   const a = sumTerms(zipTerms(e, u));
-  const c = sumPoints(u).subtract(sumPoints(h));
-  const eProduct = e.reduce((product, factor) => SCALAR_FIELD.mul(product, factor));
-  const d = b.at(-1)!.subtract(h[0]!.multiplyUnsafe(eProduct));
-
-  requireEquation("posc.opening", [[v, a], [1n, aPrime], [-kA, G], ...zipTerms(negatedKE, h)]);
-  const chain = records.map(({ kB, kE }, index): Equation => [
-    [v, b[index]!],
-    [1n, bPrime[index]!],
+  const negatedKE = records.map(({ kE }) => -kE);
+  const chain = records.map(({ b, bPrime, kB, kE }, index): Equation => [
+    [v, b],
+    [1n, bPrime],
     [-kB, G],
-    [-kE, b[index - 1] ?? h[0]!],
+    [-kE, records[index - 1]?.b ?? decodePoint(segment.previousB)],
   ]);
-  requireEquations("posc.chain", chain);
+  return {
+    /** `v·A - sum k_E,i·h_i` */
+    opening: encodePoint(sumTerms([[v, a], ...zipTerms(negatedKE, h)])),
+    isChainValid: areSatisfied(chain),
+    c: encodePoint(sumPoints(u).subtract(sumPoints(h))),
+    eProduct: multiplyScalars(e),
+  };
+}
+
+export function verifyCommitment(
+  { seed, v, authorHash, firstH, lastB }: CommitmentStatement,
+  proof: ReturnType<typeof readCommitmentProof>,
+  parts: CommitmentPart[],
+): void {
+  const { aPrime, cPrime, dPrime, kA, kC, kD } = proof;
+  const opening = sumPoints(parts.map((part) => decodePoint(part.opening)));
+  const c = sumPoints(parts.map((part) => decodePoint(part.c)));
+  const eProduct = multiplyScalars(parts.map((part) => part.eProduct));
+  const d = decodePoint(lastB).subtract(decodePoint(firstH).multiplyUnsafe(eProduct));
+
+  requireEquation("posc.opening", [
+    [1n, opening],
+    [1n, aPrime],
+    [-kA, G],
+  ]);
+  requireCheck(
+    parts.every(({ isChainValid }) => isChainValid),
+    "posc.chain",
+    "the verification equation does not hold",
+  );
   requireEquation("posc.sum", [
     [v, c],
     [1n, cPrime],
@@ -76,6 +108,6 @@ export function verifyCommitment(input: CommitmentInput): void {
     [1n, dPrime],
     [-kD, G],
   ]);
-  const context = computeHash(encodeLabel("commitment-authorship"), input.authorHash, seed);
+  const context = computeHash(encodeLabel("commitment-authorship"), authorHash, seed);
   requireEquation("commitment.authorship", buildSchnorrEquation(proof.authorship, context, c));
 }

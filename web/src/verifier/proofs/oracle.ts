@@ -1,4 +1,5 @@
 /** The PRG, the random oracle and the generators of docs/specification/proofs.md. */
+import { createHash } from "node:crypto";
 import { bytesToNumberBE } from "@noble/curves/utils.js";
 import {
   computeHash,
@@ -7,9 +8,9 @@ import {
   HASH_BYTE_COUNT,
   hex,
 } from "../../protocol/encoding";
-import type { Point } from "../../protocol/group";
+import { encodePoint } from "../../protocol/group";
 import { BASE_FIELD, tryLiftCoordinate } from "../math/points";
-import { type ByteTree, hashTree } from "./byte-tree";
+import { hashTree, type StreamedTree, streamTree } from "./byte-tree";
 
 const STATISTICAL_BIT_COUNT = 100;
 const CHALLENGE_BIT_COUNT = 256;
@@ -52,28 +53,16 @@ export function computeRho(electionId: Uint8Array): Uint8Array {
   ]);
 }
 
-export function queryOracle(rho: Uint8Array, tree: ByteTree): Uint8Array {
-  const prefix = concatBytes(encodeUint(CHALLENGE_BIT_COUNT, 4), rho);
-  return computeHash(hashTree(tree, prefix), encodeUint(0, 4));
+export async function queryOracle(rho: Uint8Array, tree: StreamedTree): Promise<Uint8Array> {
+  const hash = createHash("sha256").update(encodeUint(CHALLENGE_BIT_COUNT, 4)).update(rho);
+  for await (const part of streamTree(tree)) hash.update(part);
+  return computeHash(hash.digest(), encodeUint(0, 4));
 }
 
-/** The generators that this thread has derived for its latest `rho`. */
-let cache: { key: string; drawInteger: () => bigint; generators: Point[] } | undefined;
-
-export function deriveGenerators(rho: Uint8Array, count: number): Point[] {
-  const key = hex.encode(rho);
-  if (cache?.key !== key) {
-    const bitCount = BASE_FIELD.BITS + STATISTICAL_BIT_COUNT;
-    cache = {
-      key,
-      drawInteger: createPrg(queryOracle(rho, "generators"), bitCount),
-      generators: [],
-    };
-  }
-  const { drawInteger, generators } = cache;
-  while (generators.length < count) {
-    const point = tryLiftCoordinate(drawInteger());
-    if (point) generators.push(point);
-  }
-  return generators.slice(0, count);
+/** Returns the records of the generators that a range of draws from `PRG(seed)` gives. */
+export function drawGenerators(input: { seed: Uint8Array; range: [number, number] }): Uint8Array {
+  const [startIndex, endIndex] = input.range;
+  const drawInteger = createPrg(input.seed, BASE_FIELD.BITS + STATISTICAL_BIT_COUNT, startIndex);
+  const points = Array.from({ length: endIndex - startIndex }, drawInteger).map(tryLiftCoordinate);
+  return Buffer.concat(points.flatMap((point) => (point ? [encodePoint(point)] : [])));
 }

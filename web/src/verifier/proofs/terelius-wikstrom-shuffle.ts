@@ -1,21 +1,18 @@
 /** The proof of a shuffle (CCPoS), in the symbols of docs/specification/proofs.md. */
 import { type ByteReader, requireCheck } from "../../protocol/encoding";
-import { GENERATOR as G, type Point, readScalar, reduceToScalar } from "../../protocol/group";
-import { runAsCheck } from "../failure";
-import { sumTerms, zipTerms } from "../math/multiplication";
-import { decodeCiphertexts, decodeRecords, decodeValue, readPoint } from "../math/points";
+import { encodePoint, GENERATOR as G, type Point, readScalar } from "../../protocol/group";
+import { sumPoints, sumTerms, zipTerms } from "../math/multiplication";
+import { decodePoint, decodeRecords, readPoint } from "../math/points";
+import type { Challenges } from "./commitment";
 import { requireEquation } from "./equations";
-import { computeRho, deriveExponents, deriveGenerators, queryOracle } from "./oracle";
+import { deriveExponents } from "./oracle";
 
-export interface ShuffleInput {
-  electionId: Uint8Array;
-  electionKey: Uint8Array;
-  commitment: Uint8Array;
-  keepList: Uint8Array;
-  inputList: Uint8Array;
-  outputList: Uint8Array;
-  reply: Uint8Array;
-  proof: Uint8Array;
+/** The records of consecutive indexes of one equation: `u` and `h`, or a component of `w` and `w'`. */
+export interface ShuffleSegment extends Challenges {
+  startIndex: number;
+  left: Uint8Array;
+  right: Uint8Array;
+  kE: Uint8Array;
 }
 
 export function readShuffleProof(reader: ByteReader) {
@@ -27,58 +24,51 @@ export function readShuffleProof(reader: ByteReader) {
   };
 }
 
-export function applyKeepList(
-  commitment: Point[],
-  keepList: Uint8Array,
-  ballotCount: number,
-): Point[] {
-  const flags = Array.from(
-    { length: 8 * keepList.length },
-    (_, index) => (keepList[index >> 3]! >> (index & 7)) & 1,
-  );
-  requireCheck(
-    !flags.includes(1, commitment.length),
-    "encoding",
-    "the keep list sets a flag beyond the roll",
-  );
-  const flaggedPoints = commitment.filter((_, index) => flags[index]);
-  requireCheck(
-    flaggedPoints.length === ballotCount,
-    "encoding",
-    `the keep list sets ${flaggedPoints.length} flags, expected ${ballotCount}`,
-  );
-  return flaggedPoints;
+export function isKept(keepList: Uint8Array, index: number): boolean {
+  return ((keepList[index >> 3]! >> (index & 7)) & 1) === 1;
 }
 
-/** The caller verifies the commitment's own proof. */
-export function verifyShuffle(input: ShuffleInput): void {
-  const { aPrime, bPrime, kA, kB } = decodeValue(input.proof, readShuffleProof);
-  const publicKey = [G, decodeValue(input.electionKey, readPoint)];
-  const { kE, u, w, wPrime } = runAsCheck("shuffle.encoding", () => {
-    const reply = decodeRecords(input.reply, readScalar);
-    return {
-      kE: reply,
-      u: applyKeepList(decodeRecords(input.commitment, readPoint), input.keepList, reply.length),
-      w: decodeCiphertexts(input.inputList),
-      wPrime: decodeCiphertexts(input.outputList),
-    };
-  });
-  const negatedKE = kE.map((scalar) => -scalar);
+export function verifyKeepList(keepList: Uint8Array, rollSize: number, ballotCount: number): void {
+  let flagCount = 0;
+  for (let index = 0; index < 8 * keepList.length; index++) {
+    if (!isKept(keepList, index)) continue;
+    requireCheck(index < rollSize, "encoding", "the keep list sets a flag beyond the roll");
+    flagCount++;
+  }
+  requireCheck(
+    flagCount === ballotCount,
+    "encoding",
+    `the keep list sets ${flagCount} flags, expected ${ballotCount}`,
+  );
+}
 
-  const rho = computeRho(input.electionId);
-  const h = deriveGenerators(rho, u.length);
-  const seed = queryOracle(rho, [G, h, u, publicKey, w, wPrime]);
-  const e = deriveExponents(seed, u.length);
-  const v = reduceToScalar(queryOracle(rho, [seed, [aPrime, bPrime]]));
-  const a = sumTerms(zipTerms(e, u));
+/** Returns the segment's part of `v·sum e_i·left_i - sum k_E,i·right_i`. */
+export function sumShuffleSegment({ seed, v, startIndex, left, right, kE }: ShuffleSegment) {
+  const negatedKE = decodeRecords(kE, (reader) => -readScalar(reader));
+  const e = deriveExponents(seed, negatedKE.length, startIndex);
+  const leftSum = sumTerms(zipTerms(e, decodeRecords(left, readPoint)));
+  return encodePoint(
+    sumTerms([[v, leftSum], ...zipTerms(negatedKE, decodeRecords(right, readPoint))]),
+  );
+}
 
-  requireEquation("ccpos.opening", [[v, a], [1n, aPrime], [-kA, G], ...zipTerms(negatedKE, h)]);
+/** `segmentSums` has those of each of the three equations. The caller verifies the commitment. */
+export function verifyShuffle(
+  publicKey: Point[],
+  { aPrime, bPrime, kA, kB }: ReturnType<typeof readShuffleProof>,
+  segmentSums: Uint8Array[][],
+): void {
+  const [opening, ...components] = segmentSums.map((sums) => sumPoints(sums.map(decodePoint)));
+  requireEquation("ccpos.opening", [
+    [1n, opening!],
+    [1n, aPrime],
+    [-kA, G],
+  ]);
   ["ccpos.first_points", "ccpos.second_points"].forEach((check, component) =>
     requireEquation(check, [
-      [v, sumTerms(zipTerms(e, w[component]!))],
+      [1n, components[component]!],
       [1n, bPrime[component]!],
       [kB, publicKey[component]!],
-      ...zipTerms(negatedKE, wPrime[component]!),
     ]),
   );
 }

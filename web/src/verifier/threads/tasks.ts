@@ -10,9 +10,11 @@ import {
   sumListSegment,
   verifyBaseOpening,
 } from "../proofs/bayer-groth/multi-exponentiation";
-import { type CommitmentInput, verifyCommitment } from "../proofs/commitment";
+import { encodePointTrees } from "../proofs/byte-tree";
+import { type CommitmentSegment, sumCommitmentSegment } from "../proofs/commitment";
 import { sumWeightedSegment, type WeightedSegment } from "../proofs/decryption";
-import { type ShuffleInput, verifyShuffle } from "../proofs/terelius-wikstrom-shuffle";
+import { drawGenerators } from "../proofs/oracle";
+import { type ShuffleSegment, sumShuffleSegment } from "../proofs/terelius-wikstrom-shuffle";
 
 /** One chunk of a list of points. */
 export const SEGMENT_LENGTH = 2 ** 14;
@@ -20,8 +22,11 @@ export const SEGMENT_LENGTH = 2 ** 14;
 const TASKS = {
   invalidPoint: findInvalidRecord,
   ballots: findInvalidBallot,
-  commitment: (input: CommitmentInput) => findFailure(() => verifyCommitment(input)),
-  shuffle: (input: ShuffleInput) => findFailure(() => verifyShuffle(input)),
+  generators: drawGenerators,
+  pointTrees: (records: Uint8Array) => catchFailure(() => encodePointTrees(records)),
+  commitmentSegment: (segment: CommitmentSegment) =>
+    catchFailure(() => sumCommitmentSegment(segment)),
+  shuffleSegment: (segment: ShuffleSegment) => catchFailure(() => sumShuffleSegment(segment)),
   shuffleArguments: (input: ArgumentsInput) => catchFailure(() => verifyArguments(input)),
   baseOpening: (row: OpeningRow) => findFailure(() => verifyBaseOpening(row)),
   listSegment: (segment: ListSegment) => catchFailure(() => sumListSegment(segment)),

@@ -1,7 +1,6 @@
 /** Verifies every commitment and shuffle, and compares the results with the replicas' verdicts. */
-import { totalmem } from "node:os";
 import { hex } from "../../protocol/encoding";
-import { readAllRecords, type RecordList } from "../board/records";
+import type { RecordList } from "../board/records";
 import { hasCommitments } from "../election";
 import { EntryError, type Failure, formatTrustees, type ProofCheck } from "../failure";
 import { computeDimensions } from "../proofs/bayer-groth/dimensions";
@@ -11,8 +10,17 @@ import { mapConcurrently } from "../threads/pipeline";
 import { findInvalidPoint } from "../threads/segments";
 import { prepareBayerGrothCheck } from "./bayer-groth";
 import { createMisconduct, type TranscriptContext } from "./context";
+import {
+  checkCommitment,
+  checkCommittedShuffle,
+  deriveParameters,
+  type ProofParameters,
+} from "./terelius-wikstrom";
 
-const COMMITMENT_HEAP_BYTES_PER_VOTER = 8192;
+interface MixingContext extends TranscriptContext {
+  /** Present if a commitment is logged, which every Terelius-Wikström shuffle needs. */
+  parameters?: ProofParameters;
+}
 
 /** Returns a logged output, or else the cascade's input. */
 export async function openList(
@@ -26,7 +34,7 @@ export async function openList(
 }
 
 async function prepareShuffleCheck(
-  context: TranscriptContext,
+  context: MixingContext,
   entry: TrusteeEntry<"shuffle">,
 ): Promise<ProofCheck> {
   const { blobs, runner, state } = context;
@@ -50,42 +58,38 @@ async function prepareShuffleCheck(
     });
   }
   return async () =>
-    runner.runTask("shuffle", {
-      electionId,
+    checkCommittedShuffle(context.parameters!, {
       electionKey,
-      commitment: await blobs.readBlob(state.cascade.commitments.get(author)!.entry.commitment),
+      commitment: await blobs.openBlob(state.cascade.commitments.get(author)!.entry.commitment),
       keepList: await blobs.readBlob(state.cascade.readyEntries.get(author)!.keepList!),
-      inputList: await readAllRecords(input),
-      outputList: await blobs.readBlob(entry.output),
-      reply: await blobs.readBlob(entry.proofBlob),
+      input,
+      output: await blobs.openBlob(entry.output),
+      reply: await blobs.openBlob(entry.proofBlob),
       proof: entry.inlineProof!,
     });
 }
 
 async function prepareProofCheck(
-  context: TranscriptContext,
+  context: MixingContext,
   entry: TrusteeEntry<"commitment" | "shuffle">,
 ): Promise<ProofCheck> {
   if (entry.type === "shuffle") return prepareShuffleCheck(context, entry);
-  const { blobs, runner, state } = context;
+  const { blobs, parameters } = context;
   return async () =>
-    runner.runTask("commitment", {
-      electionId: state.election.id,
+    checkCommitment(parameters!, {
       authorHash: entry.author.authorHash,
-      commitment: await blobs.readBlob(entry.commitment),
-      proofRecords: await blobs.readBlob(entry.proofRecords),
+      commitment: await blobs.openBlob(entry.commitment),
+      proofRecords: await blobs.openBlob(entry.proofRecords),
       proof: entry.proof,
     });
 }
 
 /** Returns how many proofs occupy all threads. More of them would only hold more memory. */
 function getProofConcurrency({ state, runner }: TranscriptContext): number {
-  if (hasCommitments(state.election)) {
-    const proofByteCount = COMMITMENT_HEAP_BYTES_PER_VOTER * state.election.manifest.roll.size;
-    // Up to twice as many are pending, and they may take half of the memory.
-    return Math.min(runner.threadCount, Math.ceil(totalmem() / (4 * proofByteCount)));
-  }
-  const segmentCount = Math.ceil(state.ballotBox.currentBallots.count / runner.segmentLength);
+  const recordCount = hasCommitments(state.election)
+    ? state.election.manifest.roll.size
+    : state.ballotBox.currentBallots.count;
+  const segmentCount = Math.ceil(recordCount / runner.segmentLength);
   return Math.ceil(runner.threadCount / Math.max(1, segmentCount));
 }
 
@@ -126,7 +130,7 @@ function compareVerdicts(
 
 /** An input that does not decode makes an accepting verdict false, but is not the author's fault. */
 async function checkUndecidedShuffle(
-  context: TranscriptContext,
+  context: MixingContext,
   review: Review<"shuffle">,
 ): Promise<void> {
   const { entry } = review;
@@ -142,8 +146,14 @@ async function checkUndecidedShuffle(
 }
 
 /** Returns the number of proofs. */
-export async function verifyMixing(context: TranscriptContext): Promise<number> {
-  const { commitments, shuffles, voidedReviews } = context.state.cascade;
+export async function verifyMixing(transcript: TranscriptContext): Promise<number> {
+  const { cascade, election } = transcript.state;
+  const { commitments, shuffles, voidedReviews } = cascade;
+  const parameters =
+    commitments.size > 0
+      ? await deriveParameters(transcript.runner, election.id, election.manifest.roll.size)
+      : undefined;
+  const context = { ...transcript, parameters };
   // A shuffle's commitment is accepted, so an invalid one fails the run before the shuffle's turn.
   const reviews = [
     ...commitments.values(),

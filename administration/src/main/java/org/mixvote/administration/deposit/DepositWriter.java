@@ -23,7 +23,6 @@ import org.mixvote.common.Directories;
 import org.mixvote.common.DurableFiles;
 import org.mixvote.common.Hash;
 import org.mixvote.common.OperationLock;
-import org.mixvote.election.manifest.Manifest;
 
 /**
  * Writes one directory with an election's archive, result, specification and second verifier. A
@@ -47,7 +46,8 @@ public record DepositWriter(
 
   /** Copies the board, and completes the deposit only if the copy passes the audit. */
   public Deposit writeDeposit(BoardSource source, Hash electionId) throws IOException {
-    Manifest manifest = source.readManifest(electionId);
+    // A wrong electionId fails here, before anything is written.
+    var _ = source.readManifest(electionId);
     Path marker = directory.resolve(MARKER_FILE_NAME);
     DurableFiles.createDirectories(directory);
     if (!isEmptyOrIncomplete(marker)) {
@@ -57,8 +57,6 @@ public record DepositWriter(
     }
     try (var _ = OperationLock.acquireLock(marker, "export")) {
       DurableFiles.syncDirectory(directory);
-      DepositReadme.findWarning(manifest.getShuffleScheme(), manifest.getRollSize())
-          .ifPresent(listener::reportWarning);
       AuditReport audit = archiveAndAudit(source, electionId);
       CertifiedResult result = CertifiedResult.from(audit);
       List<Path> files = writeParts(result, audit.election().orElseThrow());
