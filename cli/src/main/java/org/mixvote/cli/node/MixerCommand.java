@@ -1,6 +1,7 @@
 package org.mixvote.cli.node;
 
 import java.io.IOException;
+import java.nio.file.Files;
 import java.util.OptionalInt;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
@@ -22,6 +23,7 @@ import org.mixvote.trustee.mixer.LinkProbe;
 import org.mixvote.trustee.mixer.Mixer;
 import org.mixvote.trustee.mixer.MixerConfiguration;
 import org.mixvote.trustee.node.AddressesFile;
+import org.mixvote.trustee.storage.TrusteeDirectory;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -108,7 +110,12 @@ public final class MixerCommand {
       server.configureProcess();
       NodeSettings settings = node.resolveSettings(node.collectFiles());
       Manifest manifest = settings.readManifest();
-      HeapWarmUp.growHeap(manifest, Role.MIXER, time.getClock().instant());
+      boolean isRestart =
+          Files.exists(TrusteeDirectory.getCacheDirectory(settings.dataDirectory()));
+      // A rehearsal's polls can close long before the closing time.
+      if (!(isRestart && manifest.isRehearsal())) {
+        HeapWarmUp.growHeap(manifest, Role.MIXER, time.getClock().instant());
+      }
       KeyFile key = SecretInput.readNodeKey(settings, Role.MIXER);
       StopSignals signals = StopSignals.installHandler();
       try (AddressesFile addresses = settings.watchAddresses(manifest, key);
