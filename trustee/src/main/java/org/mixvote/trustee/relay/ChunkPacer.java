@@ -22,21 +22,15 @@ final class ChunkPacer {
   private record Waiter(
       Delivery delivery, int priority, int recipientLimit, CompletableFuture<Void> release) {}
 
-  private final int maximumWindowSize;
+  private final int windowSize;
   private final Duration receiptTimeout;
   private final LongSupplier clockNanos;
   private final List<Waiter> waiters = new ArrayList<>();
   private final Map<Delivery, Long> releaseTimesNanos = new HashMap<>();
-  private int windowSize;
   private boolean isStopped;
 
-  /**
-   * A chunk without a receipt leaves the window after {@code receiptTimeout}. Each receipt within a
-   * third of that adds a chunk to the window, up to {@code maximumWindowSize}.
-   */
-  ChunkPacer(
-      int windowSize, int maximumWindowSize, Duration receiptTimeout, LongSupplier clockNanos) {
-    this.maximumWindowSize = maximumWindowSize;
+  /** A chunk without a receipt leaves the window after {@code receiptTimeout}. */
+  ChunkPacer(int windowSize, Duration receiptTimeout, LongSupplier clockNanos) {
     this.windowSize = windowSize;
     this.receiptTimeout = receiptTimeout;
     this.clockNanos = clockNanos;
@@ -65,11 +59,7 @@ final class ChunkPacer {
 
   void recordReceipt(TrusteeId recipient, int sequenceNumber) {
     synchronized (this) {
-      Long releaseTimeNanos = releaseTimesNanos.remove(new Delivery(recipient, sequenceNumber));
-      if (releaseTimeNanos != null
-          && clockNanos.getAsLong() - releaseTimeNanos < receiptTimeout.toNanos() / 3) {
-        windowSize = Math.min(windowSize + 1, maximumWindowSize);
-      }
+      releaseTimesNanos.remove(new Delivery(recipient, sequenceNumber));
     }
     releaseChunks();
   }

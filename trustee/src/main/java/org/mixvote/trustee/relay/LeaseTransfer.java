@@ -36,7 +36,7 @@ final class LeaseTransfer {
   /** The holder's chunks in flight: on busy machines, a receipt comes after 300 ms. */
   private static final int PACING_WINDOW_SIZE = 72;
 
-  /** At 250 Mbit/s, more flows lose so many packets that their timeouts double the transfer. */
+  /** At 250 Mbit/s, more flows lose so many packets that their timeouts prolong the transfer. */
   private static final int SLOW_PACING_WINDOW_SIZE = 12;
 
   private final RelayContext context;
@@ -75,7 +75,6 @@ final class LeaseTransfer {
     this.pacer =
         new ChunkPacer(
             isHolderSlow ? SLOW_PACING_WINDOW_SIZE : PACING_WINDOW_SIZE,
-            PACING_WINDOW_SIZE,
             context.getRoundTimeout(),
             System::nanoTime);
     this.fallbackGate =

@@ -6,9 +6,7 @@ import static org.mixvote.election.participant.TrusteeId.ofMixer;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
-import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
@@ -16,7 +14,7 @@ class ChunkPacerTest {
   private static final Duration RECEIPT_TIMEOUT = Duration.ofSeconds(1);
 
   private final AtomicLong clockNanos = new AtomicLong();
-  private final ChunkPacer pacer = new ChunkPacer(2, 2, RECEIPT_TIMEOUT, clockNanos::get);
+  private final ChunkPacer pacer = new ChunkPacer(2, RECEIPT_TIMEOUT, clockNanos::get);
   private final List<Integer> releasedChunks = new ArrayList<>();
 
   @BeforeEach
@@ -59,25 +57,6 @@ class ChunkPacerTest {
 
     assertThat(first).isNotDone();
     assertThat(releasedChunks).containsExactly(0, 1, 3, 5);
-  }
-
-  @Test
-  void onlyPromptReceiptsWidenTheWindowUpToItsMaximum() {
-    ChunkPacer widening = new ChunkPacer(1, 2, RECEIPT_TIMEOUT, clockNanos::get);
-    List<CompletableFuture<Void>> releases =
-        IntStream.range(0, 9)
-            .mapToObj(index -> widening.awaitRelease(ofMixer(index), index, index, 1))
-            .toList();
-
-    clockNanos.set(RECEIPT_TIMEOUT.toNanos() / 2);
-    widening.recordReceipt(ofMixer(0), 0);
-    assertThat(releases).filteredOn(CompletableFuture::isDone).hasSize(2);
-
-    widening.recordReceipt(ofMixer(1), 1);
-    assertThat(releases).filteredOn(CompletableFuture::isDone).hasSize(4);
-
-    widening.recordReceipt(ofMixer(2), 2);
-    assertThat(releases).filteredOn(CompletableFuture::isDone).hasSize(5);
   }
 
   @Test
