@@ -41,8 +41,10 @@ public final class BoardSource extends BoardReader implements AutoCloseable {
    */
   private static final int PREFETCHED_ITEM_COUNT = 256;
 
-  /** The concurrent reads from directories and node listeners. */
-  private static final int MAXIMUM_LOAD_COUNT = 16;
+  private static final int DIRECTORY_LOAD_COUNT = 16;
+
+  /** At a round trip of 40 ms, this many entry bundles fill 900 Mbit/s. */
+  private static final int MAXIMUM_NODE_LOAD_COUNT = 64;
 
   private static final Duration STRAGGLER_TIMEOUT = Duration.ofSeconds(2);
   private static final int MAXIMUM_OVERLOAD_ATTEMPT_COUNT = 30;
@@ -220,8 +222,16 @@ public final class BoardSource extends BoardReader implements AutoCloseable {
 
   @Override
   protected <T> Prefetcher<T> createPrefetcher(int itemCount, ItemLoader<T> loader) {
-    int loadCount = retrier.isPresent() ? HttpCopy.PUBLIC_CONNECTION_COUNT : MAXIMUM_LOAD_COUNT;
-    return new BufferingPrefetcher<>(itemCount, PREFETCHED_ITEM_COUNT, loadCount, loader);
+    return new BufferingPrefetcher<>(itemCount, PREFETCHED_ITEM_COUNT, getLoadCount(), loader);
+  }
+
+  private int getLoadCount() {
+    if (retrier.isPresent()) {
+      return HttpCopy.PUBLIC_CONNECTION_COUNT;
+    }
+    return members.stream().anyMatch(HttpCopy.class::isInstance)
+        ? Math.min(MAXIMUM_NODE_LOAD_COUNT, members.size() * BoardConnection.MAXIMUM_REQUEST_COUNT)
+        : DIRECTORY_LOAD_COUNT;
   }
 
   @Override

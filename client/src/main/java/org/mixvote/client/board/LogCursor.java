@@ -13,6 +13,7 @@ import org.mixvote.tlog.LogSegment;
 import org.mixvote.tlog.cache.LogPosition;
 import org.mixvote.tlog.checkpoint.CertifiedCheckpoint;
 import org.mixvote.tlog.checkpoint.ForkException;
+import org.mixvote.tlog.entry.LogEntries;
 import org.mixvote.tlog.merkle.MerkleFrontier;
 import org.mixvote.tlog.merkle.MerkleHash;
 import org.mixvote.tlog.merkle.MerkleProofs;
@@ -102,7 +103,7 @@ final class LogCursor {
 
   private static MerkleFrontier extendFrontier(MerkleFrontier start, List<byte[]> entries) {
     MerkleFrontier end = start.copy();
-    entries.forEach(entry -> end.append(MerkleHash.hashLeaf(entry)));
+    LogEntries.mapEntries(entries, MerkleHash::hashLeaf).forEach(end::append);
     return end;
   }
 }

@@ -4,6 +4,7 @@ import java.io.IOException;
 import java.io.InterruptedIOException;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
@@ -14,10 +15,12 @@ import org.mixvote.election.participant.TrusteeId;
 import org.mixvote.election.state.ElectionSnapshot;
 import org.mixvote.election.state.ElectionState;
 import org.mixvote.election.state.Phase;
+import org.mixvote.election.state.VerificationPipeline;
 import org.mixvote.tlog.cache.EntrySummary;
 import org.mixvote.tlog.cache.LogPosition;
 import org.mixvote.tlog.cache.VerifiedLogCache;
 import org.mixvote.tlog.checkpoint.CertifiedCheckpoint;
+import org.mixvote.tlog.entry.LogEntries;
 import org.mixvote.tlog.merkle.MerkleHash;
 import org.mixvote.transport.Futures;
 import org.slf4j.Logger;
@@ -109,12 +112,11 @@ public final class LogFollower implements AutoCloseable {
   private void followLog() throws IOException {
     ElectionState state = new ElectionState(manifest, loadRoll());
     LogCursor cursor = new LogCursor(source, manifest.getLogIdentity(), replayCache(state));
+    VerificationPipeline pipeline = new VerificationPipeline(state);
     TiledLog.BatchConsumer verification =
         entries -> {
-          state.verifyAndApply(entries);
-          state.releaseCredentialsIfClosed();
-          cache.appendEntries(
-              entries.stream().map(LogFollower::summarizeEntry).toList(), cursor.getPosition());
+          LogPosition end = cursor.getPosition();
+          pipeline.addEntries(entries, () -> cacheEntries(entries, end));
         };
     Phase flushedPhase = state.getSnapshot().getPhase();
     long ballotCount = state.getSnapshot().turnout().ballotCount();
@@ -122,6 +124,8 @@ public final class LogFollower implements AutoCloseable {
       Optional<CertifiedCheckpoint> checkpoint =
           retryUntilAvailable(
               _ -> cursor.readEntries(computeHedgeDelay(state.getSnapshot()), verification));
+      pipeline.flushEntries();
+      state.releaseCredentialsIfClosed();
       if (checkpoint.isPresent()) {
         ElectionSnapshot snapshot = state.getSnapshot();
         listener.acceptState(snapshot, checkpoint.get());
@@ -171,6 +175,10 @@ public final class LogFollower implements AutoCloseable {
           segment.batches().forEach(state::replaySummaries);
           return true;
         });
+  }
+
+  private void cacheEntries(List<byte[]> entries, LogPosition end) {
+    cache.appendEntries(LogEntries.mapEntries(entries, LogFollower::summarizeEntry), end);
   }
 
   private static EntrySummary summarizeEntry(byte[] entry) {

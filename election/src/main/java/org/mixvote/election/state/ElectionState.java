@@ -105,9 +105,13 @@ public final class ElectionState {
     int splitIndex = snapshot.schedule().hasOpened() ? 0 : countEntriesBeforeFirstBallot(entries);
     if (splitIndex > 0) {
       // These entries fix the election key under which the ballots are verified.
-      applyEntries(verifier.verifyEntries(entries.subList(0, splitIndex), snapshot));
+      applyEntries(verifyEntries(entries.subList(0, splitIndex)));
     }
-    applyEntries(verifier.verifyEntries(entries.subList(splitIndex, entries.size()), snapshot));
+    applyEntries(verifyEntries(entries.subList(splitIndex, entries.size())));
+  }
+
+  List<DecodedEntry> verifyEntries(List<byte[]> entries) {
+    return verifier.verifyEntries(entries, snapshot);
   }
 
   /**
@@ -255,7 +259,7 @@ public final class ElectionState {
     }
   }
 
-  private synchronized void applyEntries(List<DecodedEntry> entries) {
+  synchronized void applyEntries(List<DecodedEntry> entries) {
     if (!snapshot.schedule().hasClosed()) {
       // After a restart, this keeps the work from delaying the first ballot.
       credentials.indexEphemeralKeys();

@@ -18,6 +18,7 @@ import org.mixvote.election.entry.VerifiableShareMessage;
 import org.mixvote.election.manifest.Manifest;
 import org.mixvote.election.state.collection.BoundedCache;
 import org.mixvote.election.state.rejection.Rejection;
+import org.mixvote.tlog.entry.LogEntries;
 import org.mixvote.tlog.entry.RejoinNonce;
 import org.mixvote.tlog.merkle.MerkleHash;
 
@@ -66,11 +67,13 @@ public final class EntryVerifier {
   List<DecodedEntry> verifyEntries(List<byte[]> entries, ElectionSnapshot snapshot) {
     Optional<BallotContext> context = snapshot.getBallotContext();
     List<DecodedEntry> results = new ArrayList<>(entries.size());
-    for (byte[] entry : entries) {
-      DecodedEntry result =
-          BallotEntry.isBallot(entry)
-              ? DecodedEntry.decode(entry)
-              : verifyNonBallot(entry, snapshot);
+    List<Optional<DecodedEntry>> ballots =
+        LogEntries.mapEntries(
+            entries,
+            entry -> Optional.of(entry).filter(BallotEntry::isBallot).map(DecodedEntry::decode));
+    for (int index = 0; index < entries.size(); index++) {
+      byte[] entry = entries.get(index);
+      DecodedEntry result = ballots.get(index).orElseGet(() -> verifyNonBallot(entry, snapshot));
       if (context.isEmpty() && result instanceof DecodedEntry.OfElection(BallotEntry _, Hash _)) {
         result = new DecodedEntry.Invalid(snapshot.schedule().createBallotRejection());
       }

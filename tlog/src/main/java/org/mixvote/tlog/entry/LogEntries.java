@@ -1,5 +1,6 @@
 package org.mixvote.tlog.entry;
 
+import java.util.List;
 import java.util.function.Function;
 import org.mixvote.common.ByteReader;
 import org.mixvote.common.MalformedDataException;
@@ -11,7 +12,21 @@ public final class LogEntries {
   /** Lower types belong to the board. */
   public static final int FIRST_APPLICATION_TYPE = 0x10;
 
+  /** More than a block has, so only a reader that is catching up uses other threads. */
+  private static final int MINIMUM_PARALLEL_ENTRY_COUNT = 10_000;
+
   private LogEntries() {}
+
+  /**
+   * Applies the cheap, thread-safe {@code function} to each entry, on all cores if there are many.
+   */
+  public static <T> List<T> mapEntries(List<byte[]> entries, Function<byte[], T> function) {
+    return (entries.size() < MINIMUM_PARALLEL_ENTRY_COUNT
+            ? entries.stream()
+            : entries.parallelStream())
+        .map(function)
+        .toList();
+  }
 
   public static int getType(byte[] entry) {
     requireValidSize(entry);
