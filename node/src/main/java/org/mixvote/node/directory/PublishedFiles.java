@@ -3,9 +3,11 @@ package org.mixvote.node.directory;
 import io.vertx.core.Vertx;
 import java.io.Closeable;
 import java.io.IOException;
+import java.io.OutputStream;
 import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.EnumMap;
@@ -20,7 +22,6 @@ import org.mixvote.election.json.DocumentFiles;
 import org.mixvote.election.manifest.Manifest;
 import org.mixvote.election.participant.AddressBook;
 import org.mixvote.election.participant.Role;
-import org.mixvote.math.Point;
 import org.mixvote.transport.VertxFactory;
 import org.mixvote.transport.http.DownloadRetrier;
 import org.mixvote.transport.http.Downloader;
@@ -63,8 +64,8 @@ public final class PublishedFiles implements Closeable {
     }
     Manifest manifest = new NodeSettings(dataDirectory, electionId, files).readManifest();
     if (role == Role.REPLICA && !files.containsKey(NodeFile.ROLL)) {
-      int maximumByteCount =
-          manifest.getRollSize() * Point.BYTE_COUNT + MAXIMUM_ROLL_HEADER_BYTE_COUNT;
+      long maximumByteCount =
+          manifest.getRollReference().getByteCount() + MAXIMUM_ROLL_HEADER_BYTE_COUNT;
       files.put(NodeFile.ROLL, downloadFile(baseUrl, "roll.bin", maximumByteCount, dataDirectory));
     }
     Path addressesFile = dataDirectory.resolve(ADDRESSES_FILE_NAME);
@@ -94,7 +95,7 @@ public final class PublishedFiles implements Closeable {
             || LOOPBACK_HOSTS.contains(UrlAuthority.ofHttpUrl(url).host()));
   }
 
-  private Path downloadFile(URI baseUrl, String name, int maximumByteCount, Path directory)
+  private Path downloadFile(URI baseUrl, String name, long maximumByteCount, Path directory)
       throws IOException {
     Path file = directory.resolve("downloaded-" + name);
     temporaryFiles.add(file);
@@ -107,22 +108,26 @@ public final class PublishedFiles implements Closeable {
             target ->
                 "https".equals(target.getScheme())
                     || (isAuthenticUrl(target) && !"https".equals(baseUrl.getScheme())))) {
-      DurableFiles.writeFile(
-          file,
-          retrier.callWithRetries(
-              () -> downloadBytes(downloader, baseUrl, name, maximumByteCount)));
-      return file;
+      return retrier.callWithRetries(
+          () -> {
+            Files.deleteIfExists(file);
+            try (OutputStream output = Files.newOutputStream(file, StandardOpenOption.CREATE_NEW)) {
+              copyFile(downloader, baseUrl, name, maximumByteCount, output);
+            }
+            return file;
+          });
     } finally {
       vertx.close();
     }
   }
 
-  private static byte[] downloadBytes(
-      Downloader downloader, URI baseUrl, String name, int maximumByteCount) throws IOException {
+  private static void copyFile(
+      Downloader downloader, URI baseUrl, String name, long maximumByteCount, OutputStream output)
+      throws IOException {
     Duration timeout = BASE_TIMEOUT.plusSeconds(maximumByteCount / MINIMUM_BYTE_COUNT_PER_SECOND);
     String prefix = "cannot download " + baseUrl.toString().replaceFirst("/?$", "/") + name;
     try {
-      return downloader.downloadCurrentFile("/" + name, maximumByteCount, timeout);
+      downloader.copyCurrentFile("/" + name, maximumByteCount, timeout, output);
     } catch (HttpStatusException status) {
       throw new IOException(
           "%s: the status is %s, expected 200 (%s)"

@@ -8,6 +8,8 @@ import io.vertx.core.http.HttpClientRequest;
 import io.vertx.core.http.HttpClientResponse;
 import io.vertx.core.http.HttpMethod;
 import io.vertx.core.http.RequestOptions;
+import java.io.IOException;
+import java.io.OutputStream;
 import java.net.URI;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -30,13 +32,13 @@ final class ClientExchange {
 
   private final URI baseUrl;
   private final RequestOptions options;
-  private final int maximumResponseByteCount;
+  private final BodyTarget bodyTarget;
   private final boolean extendsTimeout;
   private final ResponseProgress progress;
   private final RequestOpener opener;
   private final CompletableFuture<Response> result = new CompletableFuture<>();
   private @Nullable HttpClientRequest openRequest;
-  private int receivedByteCount;
+  private long receivedByteCount;
   private long startNanos;
   private long startByteCount;
   private long timerId;
@@ -45,7 +47,7 @@ final class ClientExchange {
   ClientExchange(
       URI baseUrl,
       RequestOptions options,
-      int maximumResponseByteCount,
+      BodyTarget bodyTarget,
       boolean extendsTimeout,
       ResponseProgress progress,
       RequestOpener opener) {
@@ -54,7 +56,7 @@ final class ClientExchange {
     this.extendsTimeout = extendsTimeout;
     this.baseUrl = baseUrl;
     this.options = options;
-    this.maximumResponseByteCount = maximumResponseByteCount;
+    this.bodyTarget = bodyTarget;
   }
 
   CompletableFuture<Response> start(Context context, byte[] body, Duration timeout) {
@@ -134,7 +136,8 @@ final class ClientExchange {
 
   private void readResponse(HttpClientResponse response) {
     boolean isSuccess = response.statusCode() / 100 == 2;
-    int maximumByteCount = isSuccess ? maximumResponseByteCount : MAXIMUM_ERROR_BYTE_COUNT;
+    long maximumByteCount = isSuccess ? bodyTarget.maximumByteCount() : MAXIMUM_ERROR_BYTE_COUNT;
+    OutputStream stream = isSuccess ? bodyTarget.stream() : null;
     List<Buffer> parts = new ArrayList<>();
     response.exceptionHandler(this::reportFailure);
     response.handler(
@@ -149,7 +152,11 @@ final class ClientExchange {
           } else {
             receivedByteCount += chunk.length();
             progress.recordBytes(chunk.length());
-            parts.add(chunk);
+            if (stream == null) {
+              parts.add(chunk);
+            } else {
+              writeChunk(stream, chunk);
+            }
           }
         });
     response.endHandler(
@@ -168,6 +175,16 @@ final class ClientExchange {
         });
   }
 
+  private void writeChunk(OutputStream stream, Buffer chunk) {
+    try {
+      if (!result.isDone()) {
+        stream.write(chunk.getBytes());
+      }
+    } catch (IOException localFailure) {
+      result.completeExceptionally(localFailure);
+    }
+  }
+
   private void reportStatus(HttpClientResponse response, byte[] body) {
     result.completeExceptionally(
         HttpStatusException.fromResponse(
@@ -175,8 +192,8 @@ final class ClientExchange {
   }
 
   /** Copies each byte once, where a growing buffer would copy it three times. */
-  private byte[] concatenateParts(List<Buffer> parts) {
-    byte[] body = new byte[receivedByteCount];
+  private static byte[] concatenateParts(List<Buffer> parts) {
+    byte[] body = new byte[parts.stream().mapToInt(Buffer::length).sum()];
     int offset = 0;
     for (Buffer part : parts) {
       part.getBytes(body, offset);

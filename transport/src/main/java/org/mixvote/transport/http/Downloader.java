@@ -3,6 +3,7 @@ package org.mixvote.transport.http;
 import io.vertx.core.Vertx;
 import io.vertx.core.http.RequestOptions;
 import java.io.IOException;
+import java.io.OutputStream;
 import java.net.URI;
 import java.net.URISyntaxException;
 import java.time.Duration;
@@ -43,13 +44,23 @@ public final class Downloader implements AutoCloseable {
   /** Reads an immutable file, with a {@link TransferDeadline}. */
   public byte[] downloadFile(String path, int maximumByteCount, Duration timeout)
       throws IOException {
-    return download(path, maximumByteCount, timeout, /* isMutable= */ false);
+    return download(path, BodyTarget.ofArray(maximumByteCount), timeout, /* isMutable= */ false);
   }
 
   /** Reads a small file that changes, so caches must revalidate it. */
   public byte[] downloadCurrentFile(String path, int maximumByteCount, Duration timeout)
       throws IOException {
-    return download(path, maximumByteCount, timeout, /* isMutable= */ true);
+    return download(path, BodyTarget.ofArray(maximumByteCount), timeout, /* isMutable= */ true);
+  }
+
+  /**
+   * Like {@link #downloadCurrentFile}, for a file of any size. Writes to {@code output} block an
+   * event loop. After a failure it may hold a part of the file.
+   */
+  public void copyCurrentFile(
+      String path, long maximumByteCount, Duration timeout, OutputStream output)
+      throws IOException {
+    download(path, new BodyTarget(maximumByteCount, output), timeout, /* isMutable= */ true);
   }
 
   @Override
@@ -58,7 +69,7 @@ public final class Downloader implements AutoCloseable {
     endpointsByOrigin.values().forEach(HttpEndpoint::close);
   }
 
-  private byte[] download(String path, int maximumByteCount, Duration timeout, boolean isMutable)
+  private byte[] download(String path, BodyTarget bodyTarget, Duration timeout, boolean isMutable)
       throws IOException {
     requireNoPause();
     URI url = URI.create(endpoint.getBaseUrl().toString().replaceFirst("/+$", "") + path);
@@ -69,8 +80,8 @@ public final class Downloader implements AutoCloseable {
       }
       try {
         return redirectCount == 0
-            ? awaitBody(endpoint.sendGet(options, path, maximumByteCount, timeout, !isMutable))
-            : readRedirectTarget(url, options, maximumByteCount, timeout, !isMutable);
+            ? awaitBody(endpoint.sendGet(options, path, bodyTarget, timeout, !isMutable))
+            : readRedirectTarget(url, options, bodyTarget, timeout, !isMutable);
       } catch (HttpStatusException status) {
         recordPause(status);
         Optional<URI> target = resolveRedirect(url, status);
@@ -85,7 +96,7 @@ public final class Downloader implements AutoCloseable {
   private byte[] readRedirectTarget(
       URI url,
       RequestOptions options,
-      int maximumByteCount,
+      BodyTarget bodyTarget,
       Duration timeout,
       boolean extendsTimeout)
       throws IOException {
@@ -97,8 +108,7 @@ public final class Downloader implements AutoCloseable {
       Optional<HttpEndpoint> retained = findRetainedEndpoint(origin);
       HttpEndpoint server = retained.orElseGet(() -> HttpEndpoint.open(vertx, origin));
       try {
-        return awaitBody(
-            server.sendGet(options, target, maximumByteCount, timeout, extendsTimeout));
+        return awaitBody(server.sendGet(options, target, bodyTarget, timeout, extendsTimeout));
       } finally {
         if (retained.isEmpty()) {
           server.close();

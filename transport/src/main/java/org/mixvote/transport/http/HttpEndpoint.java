@@ -217,7 +217,7 @@ public final class HttpEndpoint implements AutoCloseable {
         new RequestOptions().setMethod(HttpMethod.GET).putHeader("accept-encoding", coding),
         path,
         new byte[0],
-        maximumResponseByteCount,
+        BodyTarget.ofArray(maximumResponseByteCount),
         timeout,
         /* extendsTimeout= */ false);
   }
@@ -237,16 +237,11 @@ public final class HttpEndpoint implements AutoCloseable {
   CompletableFuture<Response> sendGet(
       RequestOptions options,
       String path,
-      int maximumResponseByteCount,
+      BodyTarget bodyTarget,
       Duration timeout,
       boolean extendsTimeout) {
     return sendRequest(
-        options.setMethod(HttpMethod.GET),
-        path,
-        new byte[0],
-        maximumResponseByteCount,
-        timeout,
-        extendsTimeout);
+        options.setMethod(HttpMethod.GET), path, new byte[0], bodyTarget, timeout, extendsTimeout);
   }
 
   public CompletableFuture<Response> post(
@@ -300,7 +295,7 @@ public final class HttpEndpoint implements AutoCloseable {
         new RequestOptions().setMethod(method),
         path,
         body,
-        maximumResponseByteCount,
+        BodyTarget.ofArray(maximumResponseByteCount),
         timeout,
         extendsTimeout);
   }
@@ -310,7 +305,7 @@ public final class HttpEndpoint implements AutoCloseable {
       RequestOptions options,
       String path,
       byte[] body,
-      int maximumResponseByteCount,
+      BodyTarget bodyTarget,
       Duration timeout,
       boolean extendsTimeout) {
     URI baseUrl = getBaseUrl();
@@ -327,8 +322,7 @@ public final class HttpEndpoint implements AutoCloseable {
         .setPort(target.authority().port())
         .setURI(encodeNonAscii(basePath + path));
     CompletableFuture<Response> response =
-        new ClientExchange(
-                baseUrl, options, maximumResponseByteCount, extendsTimeout, progress, opener)
+        new ClientExchange(baseUrl, options, bodyTarget, extendsTimeout, progress, opener)
             .start(context, body, timeout);
     // Vert.x closes a client that is garbage collected, which fails requests without a connection.
     var _ = response.whenComplete((_, _) -> Reference.reachabilityFence(client));

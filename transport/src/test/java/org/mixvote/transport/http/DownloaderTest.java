@@ -6,7 +6,9 @@ import static org.assertj.core.api.Assertions.catchThrowableOfType;
 
 import io.vertx.core.Vertx;
 import io.vertx.core.http.HttpServerRequest;
+import java.io.ByteArrayOutputStream;
 import java.io.IOException;
+import java.io.OutputStream;
 import java.net.URI;
 import java.time.Duration;
 import java.util.List;
@@ -48,6 +50,27 @@ class DownloaderTest {
             "localhost /board/moved no-cache",
             "localhost /relative no-cache",
             "127.0.0.1 /store/a%2Fb?signature=c%3D no-cache");
+  }
+
+  @Test
+  void copiesOnlyTheFinalBodyUnderALimitAboveTheIntRange() throws IOException {
+    ByteArrayOutputStream output = new ByteArrayOutputStream();
+
+    downloader.copyCurrentFile("/moved", 1L << 32, TIMEOUT, output);
+
+    assertThat(output.toByteArray()).asString().isEqualTo("file");
+    assertThatThrownBy(() -> downloader.copyCurrentFile("/moved", 3, TIMEOUT, output))
+        .hasCauseInstanceOf(ResponseSizeException.class);
+  }
+
+  @Test
+  void failedWriteEndsACopy() throws IOException {
+    OutputStream output = OutputStream.nullOutputStream();
+    output.close();
+
+    assertThatThrownBy(() -> downloader.copyCurrentFile("/moved", 100, TIMEOUT, output))
+        .isInstanceOf(IOException.class)
+        .hasMessageContaining("Stream closed");
   }
 
   @Test
