@@ -20,6 +20,7 @@ public final class ArrivalReader {
   /** Between rounds, workers may start long background tasks, so a backlog takes few rounds. */
   private static final int ROUND_BATCHES_PER_THREAD = 8;
 
+  @SuppressWarnings("ArrayRecordComponent") // Never compared or modified.
   private record Batch(IndexRange range, byte[] records) {}
 
   private final RecordSource source;
