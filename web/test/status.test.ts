@@ -25,7 +25,7 @@ function startWatcher(context: TestContext, getBehavior?: Behavior, getMirrorFil
     const sourceIndexes = requests.splice(0).map(({ replicaIndex }) => replicaIndex);
     return { ...view, sourceIndexes, summary: `${view.condition} ${view.status?.phase}` };
   }
-  return { mock, pollStatus };
+  return { mock, watcher, pollStatus };
 }
 
 test("a watcher asks one replica, also when the phase changes", async (context) => {
@@ -35,6 +35,20 @@ test("a watcher asks one replica, also when the phase changes", async (context) 
   mock.stage = "closed";
   const { summary, sourceIndexes } = await pollStatus();
   assert.deepEqual([summary, sourceIndexes], ["live mixing", [0]]);
+});
+
+test("a crowded replica lengthens the poll interval to at most 20 s, and keeps its watcher", async (context) => {
+  let retryAfter = "86400";
+  const { mock, watcher, pollStatus } = startWatcher(context, (index, url) => {
+    const response = mock.handleRequest(index, url);
+    response.headers.set("retry-after", retryAfter);
+    return response;
+  });
+  await pollStatus();
+  assert.equal(watcher.choosePollDelayMs(), 20_000);
+  retryAfter = "0";
+  assert.deepEqual((await pollStatus()).sourceIndexes, [0]);
+  assert.equal(watcher.choosePollDelayMs(), 8000);
 });
 
 test("a poll is not hedged, but leaves a silent replica for good", async (context) => {

@@ -3,7 +3,7 @@ import { type HttpResponse, sendRequest, waitFor } from "./http";
 
 export const QUERY_TIMEOUT_MS = 25_000;
 /** The assumed latency before the first response. */
-const INITIAL_LATENCY_MS = 100;
+const INITIAL_LATENCY_MS = 150;
 /** After this time a replica has closed the connection, and a request takes two more round trips. */
 const CONNECTION_IDLE_TIMEOUT_MS = 10_000;
 /** A healthy board certifies 99% of ballots, and collects 99% of statements, within this time. */
@@ -243,7 +243,8 @@ export class ReplicaPool {
     const response = await sendRequest(url + path, signal, body);
     const nowMs = (this.lastResponseTimeMs = Date.now());
     if (response.isOverloaded) this.overloadTimeMs = nowMs;
-    if (response.retryAfterMs)
+    // With a status, the header asks for a longer poll interval, and not for another replica.
+    if (response.retryAfterMs && response.status !== 200)
       this.retryTimesMs.set(
         url,
         nowMs + addJitter(Math.min(response.retryAfterMs, MAXIMUM_RETRY_AFTER_MS)),
@@ -264,12 +265,12 @@ export class ReplicaPool {
   }
 
   /** An early hedge pays only if this replica is at fault, and not if the whole board is slow. */
-  private computeHedgeDelayMs({ body, isPoll }: Query<unknown>, failureCount: number): number {
+  private computeHedgeDelayMs({ isPoll }: Query<unknown>, failureCount: number): number {
     const isCongested = this.isOverloaded() || this.lastLatencyMs >= SLOW_LATENCY_MS;
     if (isPoll || isCongested || failureCount >= this.faultCount)
       return addJitter(SILENCE_TIMEOUT_MS);
     const isIdle = Date.now() - this.lastResponseTimeMs >= CONNECTION_IDLE_TIMEOUT_MS;
-    const roundTripCount = (body ? 1 : 3) + (isIdle ? 2 : 0);
+    const roundTripCount = isIdle ? 3 : 1;
     return Math.min(
       BOARD_ALLOWANCE_MS + roundTripCount * (this.fastestLatencyMs ?? INITIAL_LATENCY_MS),
       SILENCE_TIMEOUT_MS,

@@ -4,6 +4,9 @@ import type { ReplicaPool } from "./replicas";
 import { decodeSignedStatus, type Report, type SignedStatus, type Status } from "./status";
 
 const STATUS_TIMEOUT_MS = 13_000;
+const POLL_INTERVAL_MS = 8000;
+/** With the jitter and a file's own age, a status is then still replaced before it is stale. */
+const MAXIMUM_POLL_INTERVAL_MS = 20_000;
 export const STALE_AGE_MS = 30_000;
 /** One replica's report can sustain a confirmed interruption for this long. */
 const CONFIRMATION_LIFETIME_MS = 60_000;
@@ -40,12 +43,19 @@ export class StatusWatcher {
   private interruptionTimeMs = 0;
   /** Only a status beyond the last live one can show that the device's clock is wrong. */
   private liveLogSize = 0;
+  private requestedIntervalMs = 0;
 
   constructor(private readonly board: Board) {}
 
   /** Returns the board's time, as well as the device knows it. */
   getTimeMs(): number {
     return Date.now() + this.board.clockOffsetMs;
+  }
+
+  /** Returns the time until the next poll, which a crowded source lengthens with Retry-After. */
+  choosePollDelayMs(): number {
+    const intervalMs = Math.min(this.requestedIntervalMs, MAXIMUM_POLL_INTERVAL_MS);
+    return Math.max(intervalMs, POLL_INTERVAL_MS) * (1 + Math.random() / 4);
   }
 
   /**
@@ -128,9 +138,10 @@ export class StatusWatcher {
         path: "/v1/signed-status",
         timeoutMs: STATUS_TIMEOUT_MS,
         isPoll: true,
-        handleResponse: ({ body }) => {
+        handleResponse: ({ body, retryAfterMs }) => {
           const file = decodeSignedStatus(this.board.election, body);
           this.recordFile(file);
+          this.requestedIntervalMs = retryAfterMs;
           return isSufficient(file) || undefined;
         },
       })

@@ -3,8 +3,6 @@ import type { Board } from "../../client/board";
 import { waitFor } from "../../client/http";
 import { type StatusView, StatusWatcher } from "../../client/status-watcher";
 
-/** A poll follows after 1 to 1.25 times this long. */
-const POLL_INTERVAL_MS = 8000;
 /** While polls are open as scheduled, a voter's screen asks this rarely. */
 const VOTER_POLL_INTERVAL_MS = 300_000;
 /** Spreads the requests of the screens that are open at the closing time. */
@@ -40,7 +38,7 @@ export function useStatusView(
             ? Math.min(VOTER_POLL_INTERVAL_MS, status.close_time_ms - watcher.getTimeMs()) +
               CLOSE_SPREAD_MS * Math.random()
             : 0;
-        await waitFor(Math.max(pauseMs, POLL_INTERVAL_MS) + (POLL_INTERVAL_MS * Math.random()) / 4);
+        await waitFor(Math.max(pauseMs, watcher.choosePollDelayMs()));
       }
     }
     void pollStatus();

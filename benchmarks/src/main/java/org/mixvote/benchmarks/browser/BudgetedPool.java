@@ -16,7 +16,7 @@ import java.util.concurrent.ThreadLocalRandom;
 
 /** The {@code ReplicaPool} of web/src/client/replicas.ts, for queries with a parallelism of 1. */
 final class BudgetedPool {
-  private static final long INITIAL_LATENCY_MS = 100;
+  private static final long INITIAL_LATENCY_MS = 150;
   private static final long CONNECTION_IDLE_TIMEOUT_MS = 10_000;
   private static final long BOARD_ALLOWANCE_MS = 250;
   private static final long SILENCE_TIMEOUT_MS = 4000;
@@ -233,7 +233,7 @@ final class BudgetedPool {
         overloadTimeMs = lastResponseTimeMs;
         overloadedOrigins.add(origin);
       }
-      if (exchange.retryAfterSeconds > 0) {
+      if (exchange.retryAfterSeconds > 0 && exchange.statusCode != 200) {
         long delayMs = Math.min(1000L * exchange.retryAfterSeconds, MAXIMUM_RETRY_AFTER_MS);
         retryTimesMs.put(origin, lastResponseTimeMs + addJitter(delayMs));
       }
@@ -251,7 +251,7 @@ final class BudgetedPool {
         return addJitter(SILENCE_TIMEOUT_MS);
       }
       boolean isIdle = nowMs - lastResponseTimeMs >= CONNECTION_IDLE_TIMEOUT_MS;
-      int roundTripCount = (query.isCast() ? 1 : 3) + (isIdle ? 2 : 0);
+      int roundTripCount = isIdle ? 3 : 1;
       long latencyMs = fastestLatencyMs == Long.MAX_VALUE ? INITIAL_LATENCY_MS : fastestLatencyMs;
       return Math.min(BOARD_ALLOWANCE_MS + roundTripCount * latencyMs, SILENCE_TIMEOUT_MS);
     }

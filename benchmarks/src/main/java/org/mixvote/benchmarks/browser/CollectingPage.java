@@ -23,6 +23,7 @@ final class CollectingPage extends Page {
   private final List<Origin> mirrorOrigins;
   private final Optional<BudgetedPool> mirrors;
   private final List<Origin> pageHosts;
+  private int requestedIntervalSeconds;
 
   CollectingPage(Browser browser) {
     super(browser);
@@ -81,7 +82,7 @@ final class CollectingPage extends Page {
             "/v1/signed-status",
             Exchange.NO_BODY,
             STATUS_TIMEOUT,
-            (exchange, _) -> Optional.of(sampleStatusAge(exchange.requireSuccess())));
+            (exchange, _) -> Optional.of(readStatus(exchange.requireSuccess())));
     CompletableFuture<Exchange> first = mirrors.orElse(replicas).runQuery(poll, /* isPoll= */ true);
     return mirrors.isEmpty()
         ? first
@@ -90,7 +91,8 @@ final class CollectingPage extends Page {
 
   @Override
   Duration choosePollDelay() {
-    return Duration.ofMillis(ThreadLocalRandom.current().nextLong(8000, 10_000));
+    long intervalMs = Math.clamp(1000L * requestedIntervalSeconds, 8000, 20_000);
+    return Duration.ofMillis(ThreadLocalRandom.current().nextLong(intervalMs, intervalMs * 5 / 4));
   }
 
   private CompletableFuture<Boolean> lookUpCredential(int rollIndex, String parameters) {
@@ -112,7 +114,8 @@ final class CollectingPage extends Page {
     return replicas.runQuery(lookup, /* isPoll= */ false);
   }
 
-  private Exchange sampleStatusAge(Exchange exchange) {
+  private Exchange readStatus(Exchange exchange) {
+    requestedIntervalSeconds = exchange.retryAfterSeconds;
     if (ThreadLocalRandom.current().nextInt(STATUS_SAMPLING_INTERVAL) == 0) {
       JsonObject status = new JsonObject(exchange.parseJson().getString("status"));
       long ageMs = System.currentTimeMillis() - status.getLong("board_time_ms");

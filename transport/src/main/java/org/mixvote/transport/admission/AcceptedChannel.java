@@ -1,5 +1,6 @@
 package org.mixvote.transport.admission;
 
+import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelOutboundBuffer;
 import io.netty.channel.ChannelPromise;
@@ -82,6 +83,11 @@ public final class AcceptedChannel extends NioSocketChannel implements Connectio
     }
   }
 
+  /** Tells whether the listener has so many connections that watchers should poll less often. */
+  public boolean isListenerCrowded() {
+    return table.isCrowded();
+  }
+
   /** Bypasses the pipeline, whose handlers would wait until the peer has read their output. */
   @Override
   public void abortConnection() {
@@ -122,12 +128,19 @@ public final class AcceptedChannel extends NioSocketChannel implements Connectio
     }
   }
 
-  /** A {@code handshakeTimeout} of zero means that the listener has no TLS. */
+  /**
+   * Adds the connection to the table.
+   *
+   * @param handshakeTimeout zero if the listener has no TLS
+   * @param firstBytes what has been read of a PROXY protocol connection
+   */
   void startAdmission(
-      Duration handshakeTimeout, Function<EventLoop, HandshakeScheduler> schedulers) {
+      Duration handshakeTimeout,
+      Function<EventLoop, HandshakeScheduler> schedulers,
+      ByteBuf firstBytes) {
     this.handshakeTimeout = handshakeTimeout;
     if (isProxy && proxies.header() == TrustedProxies.Header.PROXY_PROTOCOL) {
-      ProxyProtocolHandler.installHandlers(this);
+      ProxyProtocolHandler.installHandlers(this, firstBytes);
     }
     if (handshakeTimeout.isPositive()) {
       pipeline().addLast(new HandshakeGate(this, schedulers));

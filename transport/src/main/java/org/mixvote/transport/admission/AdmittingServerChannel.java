@@ -1,7 +1,10 @@
 package org.mixvote.transport.admission;
 
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
 import io.netty.channel.EventLoop;
 import io.netty.channel.socket.nio.NioServerSocketChannel;
+import io.vertx.core.http.ClientAuth;
 import io.vertx.core.net.NetServerOptions;
 import java.io.IOException;
 import java.nio.channels.SocketChannel;
@@ -17,11 +20,16 @@ import java.util.concurrent.TimeUnit;
  */
 public final class AdmittingServerChannel extends NioServerSocketChannel {
 
-  private static final long ACCEPT_PAUSE_MILLIS = 2;
+  private static final long ACCEPT_PAUSE_MILLIS = 4;
+
+  /** The thread accepts for all listeners, which get a turn after this many refusals. */
+  private static final int MAXIMUM_REFUSAL_COUNT = 64;
 
   private final ConnectionTable table;
   private final TrustedProxies proxies;
   private final boolean concealsAddresses;
+  private final boolean isNodeListener;
+  private final OverloadFilter overloadFilter;
   private final Duration handshakeTimeout;
   private final Map<EventLoop, HandshakeScheduler> schedulers = new ConcurrentHashMap<>();
 
@@ -40,6 +48,9 @@ public final class AdmittingServerChannel extends NioServerSocketChannel {
     this.table = table;
     this.proxies = proxies;
     this.concealsAddresses = concealsAddresses;
+    isNodeListener = options.getClientAuth() == ClientAuth.REQUIRED;
+    overloadFilter =
+        new OverloadFilter(table, proxies, schedulers.values(), NetworkScore::computeCurrentScore);
     handshakeTimeout =
         options.isSsl()
             ? Duration.of(
@@ -50,25 +61,39 @@ public final class AdmittingServerChannel extends NioServerSocketChannel {
 
   @Override
   protected int doReadMessages(List<Object> channels) throws IOException {
-    if (!table.hasFreeDescriptor()) {
-      // Evicted sockets are still closing. A refusal here would not spare the voters who have
-      // begun.
-      config().setAutoRead(false);
-      var _ =
-          eventLoop()
-              .schedule(
-                  () -> config().setAutoRead(true), ACCEPT_PAUSE_MILLIS, TimeUnit.MILLISECONDS);
-      return 0;
+    for (int count = 0; count < MAXIMUM_REFUSAL_COUNT; count++) {
+      if (!table.hasFreeDescriptor()) {
+        // Evicted sockets are still closing. A refusal here would not spare the voters who have
+        // begun.
+        pauseAccepting();
+        return 0;
+      }
+      SocketChannel socket = javaChannel().accept();
+      if (socket == null) {
+        if (count > 0) {
+          // A batch saves a wake-up for each refusal, and lets the PROXY headers arrive.
+          pauseAccepting();
+        }
+        return 0;
+      }
+      ByteBuf firstBytes = Unpooled.buffer(0);
+      if (isNodeListener || !overloadFilter.tryRefuseSocket(socket, firstBytes)) {
+        table.acquireDescriptor();
+        AcceptedChannel channel =
+            new AcceptedChannel(this, socket, table, proxies, concealsAddresses);
+        channel.startAdmission(handshakeTimeout, this::getScheduler, firstBytes);
+        channels.add(channel);
+        return 1;
+      }
     }
-    SocketChannel socket = javaChannel().accept();
-    if (socket == null) {
-      return 0;
-    }
-    table.acquireDescriptor();
-    AcceptedChannel channel = new AcceptedChannel(this, socket, table, proxies, concealsAddresses);
-    channel.startAdmission(handshakeTimeout, this::getScheduler);
-    channels.add(channel);
-    return 1;
+    return 0;
+  }
+
+  private void pauseAccepting() {
+    config().setAutoRead(false);
+    var _ =
+        eventLoop()
+            .schedule(() -> config().setAutoRead(true), ACCEPT_PAUSE_MILLIS, TimeUnit.MILLISECONDS);
   }
 
   @Override
@@ -78,6 +103,8 @@ public final class AdmittingServerChannel extends NioServerSocketChannel {
   }
 
   private HandshakeScheduler getScheduler(EventLoop loop) {
-    return schedulers.computeIfAbsent(loop, _ -> new HandshakeScheduler(loop, System::nanoTime));
+    return schedulers.computeIfAbsent(
+        loop,
+        _ -> new HandshakeScheduler(loop, System::nanoTime, NetworkScore::computeCurrentScore));
   }
 }

@@ -44,9 +44,13 @@ public record ClientId(List<String> groups) {
 
   /** Each connection from a proxy or from localhost is a client, since many share that address. */
   static ClientId ofSocket(InetSocketAddress peer, boolean isProxy) {
-    return isProxy || LOCALHOST.contains(peer.getAddress())
+    return isProxy || isLocalhost(peer.getAddress())
         ? ofName(peer.toString())
         : ofAddress(peer.getAddress());
+  }
+
+  static boolean isLocalhost(InetAddress address) {
+    return LOCALHOST.contains(address);
   }
 
   public String getNetwork() {

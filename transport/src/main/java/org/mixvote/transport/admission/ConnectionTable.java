@@ -33,6 +33,7 @@ public final class ConnectionTable {
     IDLE_EVICTION,
     KEY_QUOTA,
     WATCHER_QUOTA,
+    OVERLOAD,
     HANDSHAKE_LIMIT,
     HANDSHAKE_QUEUE,
     HANDSHAKE_FAILURE
@@ -106,6 +107,11 @@ public final class ConnectionTable {
     return countConnections(State.IDLE) + countConnections(State.BUSY) > limits.maximumCount() / 2
         ? limits.computeShortIdleTimeout()
         : limits.idleTimeout();
+  }
+
+  /** Tells whether watchers should poll less often, well before they fill their quota. */
+  boolean isCrowded() {
+    return getDescriptorCount() > limits.maximumCount() / WATCHER_SHARE_DIVISOR / 2;
   }
 
   ConnectionLimits getLimits() {
@@ -196,8 +202,12 @@ public final class ConnectionTable {
   /** Removes a connection that is closing, and counts only the first reason. */
   synchronized void recordRefusal(Connection connection, Refusal reason) {
     if (removeConnection(connection)) {
-      refusalCounts.merge(reason, 1L, Long::sum);
+      countRefusal(reason);
     }
+  }
+
+  synchronized void countRefusal(Refusal reason) {
+    refusalCounts.merge(reason, 1L, Long::sum);
   }
 
   synchronized boolean removeConnection(Connection connection) {

@@ -1,17 +1,19 @@
 package org.mixvote.transport.admission;
 
 import java.util.ArrayDeque;
+import java.util.Comparator;
 import java.util.Deque;
 import java.util.HashMap;
-import java.util.LinkedHashSet;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Optional;
 import java.util.SequencedSet;
+import java.util.TreeSet;
+import java.util.function.ToDoubleFunction;
 
 /**
- * Orders the connections that await their handshake: by priority, and then the newest first. Under
- * overload the served ones are therefore fast, and the others cost nothing until they time out.
+ * Orders the connections that await their handshake: by priority, newcomers and watchers then by
+ * {@link NetworkScore}, and last the newest first. Under overload the served ones are therefore
+ * fast, and the others cost nothing until they time out.
  *
  * <p>A network is frequent if it had two of the last 2,048 turns. Frequent networks share a quarter
  * of the turns, in round-robin order. That bounds a flood, and still serves a carrier's NAT. Not
@@ -27,17 +29,19 @@ final class HandshakeQueue<T> {
 
   /** The waiting items of one priority. */
   private final class Lane {
-    final SequencedSet<T> rareItems = new LinkedHashSet<>();
+    final SequencedSet<Entry<T>> rareEntries =
+        new TreeSet<>(
+            Comparator.<Entry<T>>comparingDouble(Entry::score)
+                .thenComparingLong(entry -> -entry.sequenceNumber()));
     final FairShareTable<T> frequentItems = new FairShareTable<>();
 
     Optional<T> pollRareItem() {
-      while (!rareItems.isEmpty()) {
-        T item = rareItems.removeLast();
-        Entry<T> entry = Objects.requireNonNull(entries.get(item));
+      while (!rareEntries.isEmpty()) {
+        Entry<T> entry = rareEntries.removeFirst();
         if (!isFrequent(entry.client())) {
-          return Optional.of(item);
+          return Optional.of(entry.item());
         }
-        addItem(item, entry.client(), entry.priority(), entry.isResumption());
+        addItem(entry.item(), entry.client(), entry.priority(), entry.isResumption());
       }
       return Optional.empty();
     }
@@ -53,7 +57,13 @@ final class HandshakeQueue<T> {
     }
   }
 
-  record Entry<T>(T item, ClientId client, Priority priority, boolean isResumption) {}
+  record Entry<T>(
+      T item,
+      ClientId client,
+      Priority priority,
+      boolean isResumption,
+      double score,
+      long sequenceNumber) {}
 
   private final Lane voters = new Lane();
   private final Lane visitors = new Lane();
@@ -62,7 +72,13 @@ final class HandshakeQueue<T> {
   private final Map<T, Entry<T>> entries = new HashMap<>();
   private final Deque<String> recentNetworks = new ArrayDeque<>();
   private final Map<String, Integer> turnCountsByNetwork = new HashMap<>();
+  private final ToDoubleFunction<ClientId> scorer;
   private long turnCount;
+  private long addedCount;
+
+  HandshakeQueue(ToDoubleFunction<ClientId> scorer) {
+    this.scorer = scorer;
+  }
 
   /**
    * Adds a connection.
@@ -73,17 +89,19 @@ final class HandshakeQueue<T> {
   void addItem(T item, ClientId client, Priority priority, boolean isResumption) {
     if (isFrequent(client)) {
       Priority rank = isResumption || priority == Priority.WATCHER ? priority : Priority.NEWCOMER;
-      entries.put(item, new Entry<>(item, client, rank, isResumption));
+      entries.put(item, new Entry<>(item, client, rank, isResumption, 0, addedCount++));
       getLane(rank).frequentItems.addItem(client, item);
     } else {
-      entries.put(item, new Entry<>(item, client, priority, isResumption));
-      getLane(priority).rareItems.add(item);
+      double score = priority.hasBegun() ? 0 : scorer.applyAsDouble(client);
+      Entry<T> entry = new Entry<>(item, client, priority, isResumption, score, addedCount++);
+      entries.put(item, entry);
+      getLane(priority).rareEntries.add(entry);
     }
   }
 
   void removeItem(T item) {
     Entry<T> entry = entries.remove(item);
-    if (entry != null && !getLane(entry.priority()).rareItems.remove(item)) {
+    if (entry != null && !getLane(entry.priority()).rareEntries.remove(entry)) {
       getLane(entry.priority()).frequentItems.removeItem(item);
     }
   }
@@ -93,7 +111,18 @@ final class HandshakeQueue<T> {
   }
 
   int countItems(Priority priority) {
-    return getLane(priority).rareItems.size() + getLane(priority).frequentItems.countItems();
+    return getLane(priority).rareEntries.size() + getLane(priority).frequentItems.countItems();
+  }
+
+  /**
+   * Returns the score from which an item would wait behind {@code count} others of its priority, or
+   * 1. It omits frequent networks, which delay the others only by their quarter.
+   */
+  double findCutoffScore(Priority priority, int count) {
+    SequencedSet<Entry<T>> rareEntries = getLane(priority).rareEntries;
+    return rareEntries.size() < count
+        ? 1
+        : rareEntries.stream().skip(count - 1L).findFirst().orElseThrow().score();
   }
 
   /**

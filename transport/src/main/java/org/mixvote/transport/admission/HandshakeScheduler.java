@@ -1,11 +1,14 @@
 package org.mixvote.transport.admission;
 
+import com.sun.management.OperatingSystemMXBean;
+import java.lang.management.ManagementFactory;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
 import java.util.function.LongSupplier;
+import java.util.function.ToDoubleFunction;
 
 /**
  * Starts the TLS handshakes of one event loop, to which it is confined. It runs in short slices,
@@ -25,7 +28,16 @@ final class HandshakeScheduler {
   /** Watchers may spend the unused share of this much time at once. */
   private static final long WATCHER_BURST_NANOS = Duration.ofMillis(200).toNanos();
 
-  private final HandshakeQueue<Runnable> queue = new HandshakeQueue<>();
+  /** A queue that has not been empty for this long is an overload, and no longer a burst. */
+  static final Duration BURST_DURATION = Duration.ofSeconds(1);
+
+  /** About a quarter of a second of newcomers, so that the loop never lacks one. */
+  static final int BACKLOG = 64;
+
+  private static final OperatingSystemMXBean SYSTEM =
+      ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class);
+
+  private final HandshakeQueue<Runnable> queue;
   private final ScheduledExecutorService eventLoop;
   private final LongSupplier nanoClock;
   private final NewcomerPacer pacer;
@@ -33,22 +45,53 @@ final class HandshakeScheduler {
   private long timerNanos;
   private boolean isScheduled;
   private long nextWatcherNanos;
+  private long queueStartNanos;
+  private volatile double newcomerCutoffScore = 1;
+  private volatile double watcherCutoffScore = 1;
 
-  HandshakeScheduler(ScheduledExecutorService eventLoop, LongSupplier nanoClock) {
+  HandshakeScheduler(
+      ScheduledExecutorService eventLoop,
+      LongSupplier nanoClock,
+      ToDoubleFunction<ClientId> scorer) {
+    queue = new HandshakeQueue<>(scorer);
     this.eventLoop = eventLoop;
     this.nanoClock = nanoClock;
     nextWatcherNanos = nanoClock.getAsLong();
-    pacer = new NewcomerPacer(Runtime.getRuntime().availableProcessors(), nextWatcherNanos);
+    pacer =
+        new NewcomerPacer(
+            Runtime.getRuntime().availableProcessors(),
+            SYSTEM::getProcessCpuTime,
+            nextWatcherNanos);
   }
 
   /** See {@link HandshakeQueue#addItem}. */
   void addHandshake(Runnable handshake, ClientId client, Priority priority, boolean isResumption) {
+    if (queue.isEmpty()) {
+      queueStartNanos = nanoClock.getAsLong();
+    }
     queue.addItem(handshake, client, priority, isResumption);
+    publishCutoffScores();
     scheduleSlice();
   }
 
   void removeHandshake(Runnable handshake) {
     queue.removeItem(handshake);
+    publishCutoffScores();
+  }
+
+  /**
+   * Returns the {@link NetworkScore} from which a newcomer or a watcher has no prospect of a turn,
+   * or 1 without an overload. Thread-safe.
+   */
+  double getCutoffScore(Priority priority) {
+    return priority == Priority.NEWCOMER ? newcomerCutoffScore : watcherCutoffScore;
+  }
+
+  private void publishCutoffScores() {
+    boolean isOverloaded = nanoClock.getAsLong() - queueStartNanos > BURST_DURATION.toNanos();
+    newcomerCutoffScore = isOverloaded ? queue.findCutoffScore(Priority.NEWCOMER, BACKLOG) : 1;
+    double watcherScore = isOverloaded ? queue.findCutoffScore(Priority.WATCHER, BACKLOG) : 1;
+    watcherCutoffScore = newcomerCutoffScore < 1 ? 0 : watcherScore;
   }
 
   /** Unlike a submitted task, a scheduled one lets the loop poll its sockets between slices. */
@@ -86,6 +129,7 @@ final class HandshakeScheduler {
           .ifPresent(entry -> runHandshake(entry, startNanos));
       nowNanos = nanoClock.getAsLong();
     }
+    publishCutoffScores();
     scheduleSlice();
   }
 
@@ -96,7 +140,7 @@ final class HandshakeScheduler {
       long creditNanos = Math.min(startNanos - nextWatcherNanos, WATCHER_BURST_NANOS);
       nextWatcherNanos = startNanos - creditNanos + WATCHER_TIME_DIVISOR * durationNanos;
     } else if (entry.priority() == Priority.NEWCOMER) {
-      pacer.recordNewcomer(startNanos, queue.countItems(Priority.NEWCOMER));
+      pacer.recordNewcomer(startNanos);
     } else if (entry.priority() == Priority.VOTER && entry.isResumption()) {
       pacer.recordResumption(durationNanos);
     }

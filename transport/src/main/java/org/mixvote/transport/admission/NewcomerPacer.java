@@ -1,28 +1,46 @@
 package org.mixvote.transport.admission;
 
 import java.time.Duration;
+import java.util.Arrays;
+import java.util.function.LongSupplier;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Limits the rate of one event loop's newcomers to that of the voters whom it can serve to the end.
  * Most of a voter's cost comes after think times, so a loop that admitted newcomers whenever it was
  * idle would alternate between twice its capacity and nothing. Not thread-safe.
  *
- * <p>A voter's cost is a multiple of that of a resumed handshake, which measures the machine
- * whatever the certificate. There is no limit until voters have resumed sessions. The multiple
- * falls while only this limit delays newcomers, and rises while the processors do.
+ * <p>The limit is the higher of two rates. The measured one is a sustained rate of newcomers,
+ * divided by the utilization of the processors, so it follows any mix of voters, watchers and
+ * checkers. The estimated one covers a step from a low load. It takes a voter's cost as a multiple
+ * of a resumed handshake's, and there is no limit until voters have resumed sessions.
  */
 final class NewcomerPacer {
+  private static final Logger LOGGER = LoggerFactory.getLogger(NewcomerPacer.class);
+
   /** Measured on replicas that do not host the page; see journal/voter-overload.md. */
   private static final double VOTER_COST_FACTOR = 12;
 
-  private static final double MINIMUM_CORRECTION = 0.25;
-  private static final double MAXIMUM_CORRECTION = 1.3;
+  private static final long WINDOW_NANOS = Duration.ofSeconds(10).toNanos();
 
-  /** The time constant of a rising rate, far above the two think times that its effect takes. */
-  private static final long ADAPTATION_NANOS = Duration.ofMinutes(5).toNanos();
+  /** A rate counts as sustained after this many windows, which exceed two short think times. */
+  private static final int WINDOW_COUNT = 4;
 
-  /** With a ratio of 2, the waves of a first estimate that is too low last for minutes. */
-  private static final int SLOWDOWN_RATIO = 8;
+  /** The measured rate keeps this fraction for each window that does not confirm it. */
+  private static final double RATE_RETENTION = 0.97;
+
+  /**
+   * A higher utilization counts as this one. Larger batches make room, and other work may cause it,
+   * so the limit stays somewhat above the sustained rate.
+   */
+  private static final double HIGH_UTILIZATION = 0.9;
+
+  /**
+   * Above that utilization the estimated rate counts with this factor, which corrects one that is
+   * too high.
+   */
+  private static final double ESTIMATE_DISCOUNT = 0.8;
 
   /** Newcomers may spend the unused share of this much time at once. */
   private static final long BURST_NANOS = Duration.ofMillis(500).toNanos();
@@ -33,13 +51,27 @@ final class NewcomerPacer {
   private static final double ESTIMATE_DECREASE = 0.98;
   private static final double MINIMUM_HANDSHAKE_NANOS = 50_000;
 
-  private final double costFactor;
+  private final int processorCount;
+  private final LongSupplier cpuClock;
+
+  /** Like all rates here, in newcomers a nanosecond. */
+  private final double[] windowRates = new double[WINDOW_COUNT];
+
+  private int windowIndex;
+  private int windowNewcomerCount;
+  private long windowStartNanos;
+  private long windowStartCpuNanos;
+  private double utilization;
+  private double measuredRate;
   private double handshakeNanos;
-  private double correction = 1;
   private long nextNewcomerNanos;
 
-  NewcomerPacer(int processorCount, long nowNanos) {
-    costFactor = computeCostFactor(processorCount);
+  /** {@code cpuClock} returns the process's CPU time in nanoseconds. */
+  NewcomerPacer(int processorCount, LongSupplier cpuClock, long nowNanos) {
+    this.processorCount = processorCount;
+    this.cpuClock = cpuClock;
+    windowStartNanos = nowNanos;
+    windowStartCpuNanos = cpuClock.getAsLong();
     nextNewcomerNanos = nowNanos - BURST_NANOS;
   }
 
@@ -59,23 +91,41 @@ final class NewcomerPacer {
     handshakeNanos = Math.max(MINIMUM_HANDSHAKE_NANOS, handshakeNanos * step);
   }
 
-  /** Charges a newcomer that starts while {@code queuedCount} others wait. */
-  void recordNewcomer(long nowNanos, int queuedCount) {
-    long intervalNanos = (long) (correction * costFactor * handshakeNanos);
-    long creditNanos = Math.min(-getDelayNanos(nowNanos), BURST_NANOS);
-    nextNewcomerNanos = nowNanos - creditNanos + intervalNanos;
-    double change = 0;
-    if (creditNanos < BURST_NANOS / 10) {
-      // Only the limit delays newcomers.
-      change = -1;
-    } else if (queuedCount * intervalNanos > BURST_NANOS) {
-      // The loop has had no time to spend its credit.
-      change = SLOWDOWN_RATIO;
+  void recordNewcomer(long nowNanos) {
+    if (nowNanos - windowStartNanos >= WINDOW_NANOS) {
+      closeWindow(nowNanos);
     }
-    correction =
-        Math.clamp(
-            correction * (1 + change * intervalNanos / ADAPTATION_NANOS),
-            MINIMUM_CORRECTION,
-            MAXIMUM_CORRECTION);
+    windowNewcomerCount++;
+    double intervalNanos = 1 / Math.max(measuredRate, estimateRate());
+    long creditNanos = Math.min(-getDelayNanos(nowNanos), BURST_NANOS);
+    nextNewcomerNanos = nowNanos - creditNanos + (long) intervalNanos;
+  }
+
+  private double estimateRate() {
+    double discount = utilization > HIGH_UTILIZATION ? ESTIMATE_DISCOUNT : 1;
+    return discount / computeCostFactor(processorCount) / handshakeNanos;
+  }
+
+  private void closeWindow(long nowNanos) {
+    double durationNanos = (double) (nowNanos - windowStartNanos);
+    long cpuNanos = cpuClock.getAsLong();
+    utilization = (cpuNanos - windowStartCpuNanos) / durationNanos / processorCount;
+    windowRates[windowIndex] = windowNewcomerCount / durationNanos;
+    windowIndex = (windowIndex + 1) % WINDOW_COUNT;
+    measuredRate *= RATE_RETENTION;
+    if (utilization > 0) {
+      double sustainedRate = Arrays.stream(windowRates).min().orElseThrow();
+      measuredRate =
+          Math.max(measuredRate, sustainedRate / Math.min(utilization, HIGH_UTILIZATION));
+    }
+    LOGGER.debug(
+        "utilization {}%; newcomers a second: {} admitted, limit {} measured and {} estimated",
+        Math.round(100 * utilization),
+        Math.round(1e9 * windowNewcomerCount / durationNanos),
+        Math.round(1e9 * measuredRate),
+        Math.round(1e9 * estimateRate()));
+    windowNewcomerCount = 0;
+    windowStartNanos = nowNanos;
+    windowStartCpuNanos = cpuNanos;
   }
 }

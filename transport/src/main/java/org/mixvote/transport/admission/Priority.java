@@ -11,5 +11,9 @@ enum Priority {
   NEWCOMER,
 
   /** The client's last requests were all polls of the status. */
-  WATCHER
+  WATCHER;
+
+  boolean hasBegun() {
+    return this == VOTER || this == VISITOR;
+  }
 }

@@ -36,6 +36,9 @@ final class ServerExchange {
    */
   private static final int SMALL_BODY_BYTE_COUNT = 8192;
 
+  /** With the page's jitter and the age of a status, this stays below the 30 s of a stale one. */
+  private static final String CROWDED_POLL_INTERVAL_SECONDS = "20";
+
   private static final long HTTP2_CANCEL = 8;
 
   /** A node closes a connection on which it reads nothing, also while its own upload runs. */
@@ -66,6 +69,9 @@ final class ServerExchange {
         (AcceptedChannel)
             VertxInternals.findHandlerContext(request.connection()).orElseThrow().channel();
     client = channel.beginRequest(request.headers(), activity);
+    if (activity == Activity.WATCHING && channel.isListenerCrowded()) {
+      request.response().putHeader("retry-after", CROWDED_POLL_INTERVAL_SECONDS);
+    }
   }
 
   ClientId getClient() {

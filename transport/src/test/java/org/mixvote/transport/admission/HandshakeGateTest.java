@@ -3,6 +3,7 @@ package org.mixvote.transport.admission;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandler;
 import io.netty.channel.ChannelHandlerContext;
@@ -85,8 +86,8 @@ class HandshakeGateTest {
             new ConnectionTable(new ConnectionLimits(8, 4, 2, Duration.ZERO)),
             TrustedProxies.NONE,
             /* concealsAddress= */ false);
-    HandshakeScheduler scheduler = new HandshakeScheduler(loops.next(), System::nanoTime);
-    channel.startAdmission(Duration.ofMinutes(1), _ -> scheduler);
+    HandshakeScheduler scheduler = new HandshakeScheduler(loops.next(), System::nanoTime, _ -> 0);
+    channel.startAdmission(Duration.ofMinutes(1), _ -> scheduler, Unpooled.EMPTY_BUFFER);
     SSLEngine engine = tls.createSSLEngine();
     engine.setUseClientMode(false);
     engine.setNeedClientAuth(true);

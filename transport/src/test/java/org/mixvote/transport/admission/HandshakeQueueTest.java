@@ -12,7 +12,8 @@ import org.junit.jupiter.api.Test;
 
 /** Checks the order in which waiting connections get their handshakes. */
 class HandshakeQueueTest {
-  private final HandshakeQueue<String> queue = new HandshakeQueue<>();
+  private final HandshakeQueue<String> queue =
+      new HandshakeQueue<>(client -> client.getNetwork().startsWith("late") ? 0.9 : 0.1);
 
   @Test
   void servesVotersThenVisitorsThenNewcomersThenWatchersEachNewestFirst() {
@@ -31,6 +32,17 @@ class HandshakeQueueTest {
             "WATCHER 2",
             "WATCHER 1");
     assertThat(queue.pollEntry(true)).isEmpty();
+  }
+
+  @Test
+  void scoreOrdersOnlyClientsThatHaveNotBegun() {
+    addItem("early newcomer", Priority.NEWCOMER);
+    addItem("late newcomer", Priority.NEWCOMER);
+    addItem("early voter", Priority.VOTER);
+    addItem("late voter", Priority.VOTER);
+
+    assertThat(pollItems(4))
+        .containsExactly("late voter", "early voter", "early newcomer", "late newcomer");
   }
 
   @Test
@@ -100,7 +112,7 @@ class HandshakeQueueTest {
     EmbeddedChannel loop = new EmbeddedChannel();
     loop.freezeTime();
     HandshakeScheduler scheduler =
-        new HandshakeScheduler(loop.eventLoop(), loop.eventLoop().ticker()::nanoTime);
+        new HandshakeScheduler(loop.eventLoop(), loop.eventLoop().ticker()::nanoTime, _ -> 0);
     List<Priority> served = new ArrayList<>();
     for (int index = 0; index < 1000; index++) {
       scheduleHandshake(loop, scheduler, Priority.WATCHER, served);

@@ -15,15 +15,16 @@ import org.junit.jupiter.params.provider.ValueSource;
 class NewcomerPacerTest {
   private static final long HANDSHAKE_NANOS = 200_000;
   private static final long THINK_NANOS = Duration.ofSeconds(13).toNanos();
+  private static final int PROCESSOR_COUNT = 8;
   private static final int INTERVAL_SECONDS = 5;
-  private static final int QUEUED_COUNT = 3000;
 
-  private final NewcomerPacer pacer = new NewcomerPacer(8, 0);
+  private long cpuNanos;
+  private final NewcomerPacer pacer = new NewcomerPacer(PROCESSOR_COUNT, () -> cpuNanos, 0);
 
   @Test
   void delaysNobodyUntilVotersHaveReturned() {
     for (int index = 0; index < 100_000; index++) {
-      pacer.recordNewcomer(0, QUEUED_COUNT);
+      pacer.recordNewcomer(0);
     }
 
     assertThat(pacer.getDelayNanos(0)).isNegative();
@@ -43,6 +44,15 @@ class NewcomerPacerTest {
         .allSatisfy(share -> assertThat(share).isGreaterThan(0.8));
   }
 
+  /** The page of release 0.2.0 is a newcomer at three replicas. */
+  @Test
+  void findsAThreeTimesHigherCapacityWithinAMinute() {
+    Double[] shares = simulateCasts(0.33, 180);
+
+    assertThat(Arrays.copyOfRange(shares, 60 / INTERVAL_SECONDS, shares.length))
+        .allSatisfy(share -> assertThat(share).isGreaterThan(0.8));
+  }
+
   /**
    * Returns the casts of each interval from 30 s on, as a share of the capacity.
    *
@@ -53,7 +63,8 @@ class NewcomerPacerTest {
       pacer.recordResumption(HANDSHAKE_NANOS);
     }
     long stepNanos =
-        (long) (relativeCost * NewcomerPacer.computeCostFactor(8) * HANDSHAKE_NANOS / 3);
+        (long)
+            (relativeCost * NewcomerPacer.computeCostFactor(PROCESSOR_COUNT) * HANDSHAKE_NANOS / 3);
     Deque<Long> signInTimes = new ArrayDeque<>();
     Deque<Long> castTimes = new ArrayDeque<>();
     Double[] shares = new Double[durationSeconds / INTERVAL_SECONDS];
@@ -65,9 +76,12 @@ class NewcomerPacerTest {
       } else if (pollDueTime(signInTimes, now)) {
         castTimes.add(now + THINK_NANOS);
       } else if (pacer.getDelayNanos(now) <= 0) {
-        pacer.recordNewcomer(now, QUEUED_COUNT);
+        pacer.recordNewcomer(now);
         signInTimes.add(now + THINK_NANOS);
+      } else {
+        continue;
       }
+      cpuNanos += PROCESSOR_COUNT * stepNanos;
     }
     return Arrays.copyOfRange(shares, 30 / INTERVAL_SECONDS, shares.length);
   }

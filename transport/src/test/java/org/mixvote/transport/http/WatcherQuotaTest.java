@@ -8,6 +8,7 @@ import io.vertx.core.http.HttpServerOptions;
 import java.net.Socket;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.condition.EnabledOnOs;
@@ -19,8 +20,8 @@ import org.mixvote.transport.admission.Activity;
 class WatcherQuotaTest {
   @AutoClose private final TestListener server = new TestListener();
 
-  @Test
-  void watchersDoNotDisplaceAVoterOrAMirror() throws Exception {
+  @BeforeEach
+  void startListener() {
     server
         .router
         .classifyRequests("/status?mirror", Activity.OTHER)
@@ -30,6 +31,21 @@ class WatcherQuotaTest {
             new RequestLimit("status", 100),
             _ -> CompletableFuture.completedFuture(Response.ofNoContent()));
     server.startListener(new HttpServerOptions());
+  }
+
+  @Test
+  void crowdedListenerAsksOnlyWatchersToPollLessOften() throws Exception {
+    Socket client = server.connectSocket("127.0.1.1");
+    assertThat(requestHead(client, "GET /status")).doesNotContain("retry-after");
+
+    requestHead(server.connectSocket("127.0.2.1"), "GET /");
+
+    assertThat(requestHead(client, "GET /status")).contains("204", "retry-after: 20");
+    assertThat(requestHead(client, "GET /status?mirror")).doesNotContain("retry-after");
+  }
+
+  @Test
+  void watchersDoNotDisplaceAVoterOrAMirror() throws Exception {
     Socket voter = server.connectSocket("127.0.1.1");
     requestHead(voter, "GET /status");
     Socket mirror = server.connectSocket("127.0.2.1");
