@@ -54,7 +54,7 @@ final class PhaseCommand implements Callable<Integer> {
   @Option(names = "--start-time", description = "Epoch seconds; 0 starts at once.")
   private long startEpochSeconds;
 
-  @Option(names = "--duration", description = "Seconds of arrivals at each rate of --voters.")
+  @Option(names = "--duration", description = "Seconds of arrivals at each rate of a series.")
   private int stepSeconds = 60;
 
   @Option(names = "--voters", split = ",", description = "Voters a second: one rate, or a series.")
@@ -62,8 +62,9 @@ final class PhaseCommand implements Callable<Integer> {
 
   @Option(
       names = "--checkers",
-      description = "Receipt checks a second, of earlier phases' ballots.")
-  private double checkerRate;
+      split = ",",
+      description = "Receipt checks a second, of earlier phases' ballots: one rate, or a series.")
+  private List<Double> checkerRates = List.of();
 
   @Option(names = "--watchers", description = "Open count pages.")
   private int watcherCount;
@@ -157,11 +158,8 @@ final class PhaseCommand implements Callable<Integer> {
   }
 
   private void planArrivals(BallotStore ballots) {
-    int phaseSeconds = stepSeconds * voterRates.size();
+    int phaseSeconds = stepSeconds * Math.max(voterRates.size(), checkerRates.size());
     int[] savedIndexes = ballots.listAcknowledgedIndexes();
-    if (computeShare(checkerRate * phaseSeconds) > 0 && savedIndexes.length == 0) {
-      throw new IllegalArgumentException("--checkers needs an earlier phase that saved ballots");
-    }
     for (int step = 0; step < voterRates.size(); step++) {
       int count = computeShare(voterRates.get(step) * stepSeconds);
       int firstIndex = ballots.reserveBallots(count);
@@ -170,12 +168,18 @@ final class PhaseCommand implements Callable<Integer> {
         addArrival(step * stepSeconds, stepSeconds, visit -> visit.castVote(ballots, ballotIndex));
       }
     }
-    for (int count = computeShare(checkerRate * phaseSeconds); count > 0; count--) {
-      int index = savedIndexes[ThreadLocalRandom.current().nextInt(savedIndexes.length)];
-      addArrival(
-          0,
-          phaseSeconds,
-          visit -> visit.checkReceipt(ballots.getLogIndex(index), ballots.getBallot(index)));
+    for (int step = 0; step < checkerRates.size(); step++) {
+      for (int count = computeShare(checkerRates.get(step) * stepSeconds); count > 0; count--) {
+        if (savedIndexes.length == 0) {
+          throw new IllegalArgumentException(
+              "--checkers needs an earlier phase that saved ballots");
+        }
+        int index = savedIndexes[ThreadLocalRandom.current().nextInt(savedIndexes.length)];
+        addArrival(
+            step * stepSeconds,
+            stepSeconds,
+            visit -> visit.checkReceipt(ballots.getLogIndex(index), ballots.getBallot(index)));
+      }
     }
     for (int count = computeWatcherShare(); count > 0; count--) {
       addArrival(
