@@ -164,3 +164,8 @@ At 10,000 the replica's process used 4.7 cores, and the VM's own services, mostl
 With the page on another host, a refused voter keeps retrying. On one core at twice its capacity, accepting and resetting those connections took about two thirds of the CPU, and the pacer's rate fell to 100 to 150 of about 250 a second.
 So a page that has had no response counts failures across its queries, and backs off to 16 s. It was not timed alone. A refusal in `accept`, before Netty has a channel, should cost 40% of today's by that profile;
 it needs a second parser of the PROXY header, and is not built. It is what the old page and the burst after an outage need next.
+
+## A third cluster
+
+**Question.** Do real replicas, each with its own queue and clock, admit the same newcomers, so that the old page keeps its throughput? One machine cannot say: its one replica stood for all seven, and so agreed with itself.
+And do 10,000 voters or checks a second, and 200,000 watchers, meet their goals once the pacer follows the utilization, watchers poll more rarely and the generators keep up? Those need 56 cores for the replicas and 120 for the load.
