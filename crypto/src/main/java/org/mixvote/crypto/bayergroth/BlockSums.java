@@ -38,18 +38,11 @@ final class BlockSums {
     List<IndexRange> segments = parameters.splitList();
     return Parallelism.mapIndexes(
         parameters.dimensions().getBlockCount(),
-        block -> {
-          Ciphertext sum = Ciphertext.IDENTITY;
-          for (IndexRange segment : segments) {
-            sumMissingParts(List.of(Component.values()), segment, block);
-            sum =
-                sum.add(
-                    new Ciphertext(
-                        getSum(new Part(Component.FIRST, segment, block)),
-                        getSum(new Part(Component.SECOND, segment, block))));
-          }
-          return sum;
-        });
+        block ->
+            Parallelism.<IndexRange, Ciphertext>mapSegments(
+                    segments, segment -> () -> computeSum(segment, block))
+                .stream()
+                .reduce(Ciphertext.IDENTITY, Ciphertext::add));
   }
 
   /** Sums a segment of the input order, whose {@code component} must be re-encrypted. */
@@ -58,6 +51,13 @@ final class BlockSums {
     for (int block = 0; block < parameters.dimensions().getBlockCount(); block++) {
       sumMissingParts(List.of(component), segment, block);
     }
+  }
+
+  private Ciphertext computeSum(IndexRange segment, int block) {
+    sumMissingParts(List.of(Component.values()), segment, block);
+    return new Ciphertext(
+        getSum(new Part(Component.FIRST, segment, block)),
+        getSum(new Part(Component.SECOND, segment, block)));
   }
 
   private Point getSum(Part part) {

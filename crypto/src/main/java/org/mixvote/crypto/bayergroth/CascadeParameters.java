@@ -7,6 +7,7 @@ import org.mixvote.common.Hash;
 import org.mixvote.crypto.elgamal.Ciphertext;
 import org.mixvote.crypto.records.IndexRange;
 import org.mixvote.math.FixedBaseTable;
+import org.mixvote.math.Parallelism;
 import org.mixvote.math.Point;
 import org.mixvote.math.Scalar;
 import org.mixvote.math.ScalarArray;
@@ -89,11 +90,10 @@ public record CascadeParameters(
    */
   Ciphertext sumProducts(
       BiFunction<IndexRange, ScalarArray, Ciphertext> segmentSum, int from, ScalarArray scalars) {
-    Ciphertext sum = Ciphertext.IDENTITY;
-    for (IndexRange segment : splitRange(from, from + scalars.size())) {
-      ScalarArray segmentScalars = scalars.slice(segment.from() - from, segment.to() - from);
-      sum = sum.add(segmentSum.apply(segment, segmentScalars));
-    }
-    return sum;
+    return Parallelism.<IndexRange, Ciphertext>mapSegments(
+            splitRange(from, from + scalars.size()),
+            segment -> () -> segmentSum.apply(segment, segment.addOffset(-from).slice(scalars)))
+        .stream()
+        .reduce(Ciphertext.IDENTITY, Ciphertext::add);
   }
 }

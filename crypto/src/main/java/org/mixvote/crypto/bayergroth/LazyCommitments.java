@@ -3,6 +3,7 @@ package org.mixvote.crypto.bayergroth;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicReferenceArray;
 import java.util.function.IntFunction;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.mixvote.math.Parallelism;
 import org.mixvote.math.Point;
@@ -15,6 +16,18 @@ final class LazyCommitments {
   LazyCommitments(int count, IntFunction<Point> committer) {
     this.points = new AtomicReferenceArray<>(count);
     this.committer = committer;
+  }
+
+  /** Computes the missing points of all {@code groups} in one parallel loop. */
+  static void computeTogether(List<LazyCommitments> groups) {
+    List<Runnable> tasks =
+        groups.stream()
+            .flatMap(
+                group ->
+                    IntStream.range(0, group.points.length())
+                        .<Runnable>mapToObj(index -> () -> group.computePoint(index)))
+            .toList();
+    Parallelism.forEachIndex(tasks.size(), index -> tasks.get(index).run());
   }
 
   List<Point> computeAll() {

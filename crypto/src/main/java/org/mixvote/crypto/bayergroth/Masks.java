@@ -84,7 +84,8 @@ final class Masks {
 
   /** Computes the commitments that are still missing. */
   void commitAll() {
-    List.of(cA, left.commitments(), cF).forEach(LazyCommitments::computeAll);
+    // The short rows of cA come last, to fill the cores that the long ones leave idle.
+    LazyCommitments.computeTogether(List.of(cF, left.commitments(), cA));
   }
 
   /** Returns the seed of the random values that are drawn once the output is fixed. */

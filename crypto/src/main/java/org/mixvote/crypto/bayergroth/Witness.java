@@ -8,6 +8,7 @@ import org.mixvote.common.Hash;
 import org.mixvote.crypto.records.IndexRange;
 import org.mixvote.crypto.secret.BulkSecrets;
 import org.mixvote.crypto.secret.SecretSeed;
+import org.mixvote.math.Parallelism;
 import org.mixvote.math.Scalar;
 import org.mixvote.math.ScalarArray;
 
@@ -31,19 +32,30 @@ record Witness(int[] permutation, ScalarArray factors, SecretSeed seed) {
   /** The factors depend on {@code permutation}: equal ones under two permutations reveal both. */
   static Witness deriveFactors(
       ProofDimensions dimensions, SecretSeed shuffleSeed, int[] permutation) {
-    SecretSeed seed = shuffleSeed.deriveSeed("bg-witness", hashPermutation(permutation));
-    ScalarArray factors = BulkSecrets.deriveScalars(seed, "factors", dimensions.getPaddedCount());
-    for (int index = permutation.length; index < factors.size(); index++) {
-      factors.set(index, Scalar.ZERO);
-    }
-    return pad(dimensions, permutation, factors, seed);
+    // Hashing and clearing take one thread each.
+    byte[][] permutationHash = new byte[1][];
+    Witness[] padded = new Witness[1];
+    Parallelism.runConcurrently(
+        () -> permutationHash[0] = hashPermutation(permutation),
+        () ->
+            padded[0] =
+                pad(
+                    dimensions,
+                    permutation,
+                    ScalarArray.allocate(dimensions.getPaddedCount()),
+                    shuffleSeed));
+    SecretSeed seed = shuffleSeed.deriveSeed("bg-witness", permutationHash[0]);
+    ScalarArray factors = padded[0].factors();
+    BulkSecrets.fillScalars(seed, "factors", factors.slice(0, permutation.length));
+    return new Witness(padded[0].permutation(), factors, seed);
   }
 
   /** Fixes the indexes beyond {@code permutation}, and gives them the factor 0. */
   static Witness pad(
       ProofDimensions dimensions, int[] permutation, ScalarArray factors, SecretSeed seed) {
     int paddedCount = dimensions.getPaddedCount();
-    int[] paddedPermutation = Arrays.copyOf(permutation, paddedCount);
+    int[] paddedPermutation =
+        permutation.length == paddedCount ? permutation : Arrays.copyOf(permutation, paddedCount);
     for (int index = permutation.length; index < paddedCount; index++) {
       paddedPermutation[index] = index;
     }

@@ -20,10 +20,16 @@ public final class BulkSecrets {
   private BulkSecrets() {}
 
   public static ScalarArray deriveScalars(SecretSeed parent, String purpose, int count) {
-    SecretSeed seed = parent.deriveSeed(purpose);
     ScalarArray scalars = ScalarArray.allocate(count);
+    fillScalars(parent, purpose, scalars);
+    return scalars;
+  }
+
+  /** Like {@link #deriveScalars}, into an existing array. */
+  public static void fillScalars(SecretSeed parent, String purpose, ScalarArray scalars) {
+    SecretSeed seed = parent.deriveSeed(purpose);
     Parallelism.forEachRange(
-        count,
+        scalars.size(),
         MINIMUM_DRAWS_PER_KEYSTREAM,
         (from, to) -> {
           Consumer<byte[]> keystream = seed.openKeystream((long) from * SCALAR_DRAW_SIZE);
@@ -35,7 +41,6 @@ public final class BulkSecrets {
                 .fillFromBits(draws, 0, SCALAR_DRAW_SIZE * Byte.SIZE);
           }
         });
-    return scalars;
   }
 
   /** Returns a uniform permutation of {@code 0..size-1}: Fisher-Yates with rejection sampling. */

@@ -56,6 +56,16 @@ class ShufflerTest {
   }
 
   @Test
+  void segmentsThatOverlapOnManyThreadsGiveAValidRun() {
+    Parallelism.setThreadCount(32);
+    List<TestStep> steps = TestCascade.create(1001, 1).withSegmentSize(100).createSteps(2);
+
+    assertThat(steps.getFirst().verify()).isEqualTo(TestStep.VALID);
+    assertThat(TestStep.verifyRun(VerificationRun.startWithSecretWeights(), steps))
+        .isEqualTo(TestStep.VALID);
+  }
+
+  @Test
   void inputIsReadOnceInTheOrderOfItsRecords() {
     TestCascade cascade = TestCascade.create(9000, 0).withSegmentSize(4000);
     byte[] input = cascade.createInput();
