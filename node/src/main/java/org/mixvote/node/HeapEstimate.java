@@ -10,15 +10,16 @@ public final class HeapEstimate {
   /**
    * Tables, segments, relayed chunks and the young generation, which stop growing with the roll.
    */
-  private static final long BOUNDED_BYTES_PER_VOTER = 500;
+  private static final long MIXER_BOUNDED_BYTES_PER_VOTER = 500;
 
+  private static final long REPLICA_BOUNDED_BYTES_PER_VOTER = 900;
   private static final int BOUNDED_VOTER_COUNT = 1_000_000;
 
-  /** The state, two decoded lists, and the prover with its output (journal/node-memory.md). */
-  private static final long MIXER_BYTES_PER_VOTER = 850;
-
-  /** The state, the log's indexes, three decoded lists and a larger young generation. */
-  private static final long REPLICA_BYTES_PER_VOTER = 850;
+  /**
+   * The state and two decoded lists, with a mixer's prover or a replica's third list
+   * (journal/node-memory.md).
+   */
+  private static final long BYTES_PER_VOTER = 750;
 
   /** The Terelius-Wikström proof also needs the commitments and the precomputed factors. */
   private static final long COMMITTED_BYTES_PER_VOTER = 3000;
@@ -29,9 +30,10 @@ public final class HeapEstimate {
     if (scheme.hasCommitments()) {
       return BASE_BYTE_COUNT + COMMITTED_BYTES_PER_VOTER * rollSize;
     }
-    long bytesPerVoter = role == Role.MIXER ? MIXER_BYTES_PER_VOTER : REPLICA_BYTES_PER_VOTER;
+    long boundedBytesPerVoter =
+        role == Role.MIXER ? MIXER_BOUNDED_BYTES_PER_VOTER : REPLICA_BOUNDED_BYTES_PER_VOTER;
     return BASE_BYTE_COUNT
-        + BOUNDED_BYTES_PER_VOTER * Math.min(rollSize, BOUNDED_VOTER_COUNT)
-        + bytesPerVoter * rollSize;
+        + boundedBytesPerVoter * Math.min(rollSize, BOUNDED_VOTER_COUNT)
+        + BYTES_PER_VOTER * rollSize;
   }
 }

@@ -56,7 +56,7 @@ public interface RecordSource {
    */
   default void decodeBatches(int firstIndex, int count, BiConsumer<IndexRange, byte[]> decoder) {
     // A decoder that runs alone leaves the workers idle at the end of each batch.
-    consumeBatches(firstIndex, count, Math.max(2, Parallelism.getThreadCount() / 8), decoder);
+    consumeBatches(firstIndex, count, Math.max(2, Parallelism.getThreadCount() / 2), decoder);
   }
 
   /**

@@ -134,6 +134,7 @@ final class LeaseTransfer {
         new RelayedBlob(
             blob.getDescriptor(),
             index -> Futures.callAsync(() -> blob.readChunk(index), context.storageExecutor()),
+            _ -> CompletableFuture.completedFuture(true),
             CompletableFuture.completedFuture(true),
             awaitLogging(blob.getReference()));
     Map<TrusteeId, CompletableFuture<?>> responses = new HashMap<>();
@@ -357,6 +358,10 @@ final class LeaseTransfer {
             .thenCompose(
                 writer -> received.storeChunks(writer, context.storageExecutor(), releaseExecutor));
     return new RelayedBlob(
-        descriptor, received::readChunk, storage, awaitLogging(descriptor.getReference()));
+        descriptor,
+        received::readChunk,
+        received::watchChunk,
+        storage,
+        awaitLogging(descriptor.getReference()));
   }
 }

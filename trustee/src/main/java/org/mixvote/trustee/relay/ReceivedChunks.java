@@ -43,6 +43,13 @@ final class ReceivedChunks {
         .orElseGet(() -> Futures.callAsync(() -> readStoredChunk(chunkIndex), readExecutor));
   }
 
+  /** Completes when the download of the chunk has ended. It does not read the storage. */
+  CompletableFuture<?> watchChunk(int chunkIndex) {
+    return findDownload(chunkIndex)
+        .map(CompletableFuture::copy)
+        .orElse(CompletableFuture.completedFuture(new byte[0]));
+  }
+
   /**
    * Persists each chunk when it arrives. {@code releaseExecutor} delays the release of its memory.
    */

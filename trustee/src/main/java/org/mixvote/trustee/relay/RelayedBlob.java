@@ -15,12 +15,14 @@ import org.mixvote.transport.Futures;
  * A blob whose chunks may still be in transit.
  *
  * @param chunks gives each chunk, checked against the descriptor, or fails with an IOException
+ * @param arrivals completes when {@code chunks} would not wait for the network, and reads nothing
  * @param storage succeeds once this trustee has received and persisted every chunk
  * @param isLogged tells, at the end of the lease, whether the log names the blob
  */
 record RelayedBlob(
     BlobDescriptor descriptor,
     IntFunction<CompletableFuture<byte[]>> chunks,
+    IntFunction<CompletableFuture<?>> arrivals,
     CompletableFuture<?> storage,
     CompletableFuture<Boolean> isLogged) {
 
@@ -58,7 +60,7 @@ record RelayedBlob(
 
       @Override
       public CompletableFuture<?> watchChunk(int chunkIndex) {
-        return chunks.apply(chunkIndex).copy();
+        return arrivals.apply(chunkIndex);
       }
 
       private synchronized Blob openBoardCopy() throws IOException {

@@ -45,6 +45,7 @@ class ReceivedChunksTest {
             Runnable::run,
             releases::add);
     assertThat(stored).isNotDone();
+    assertThat(chunks.watchChunk(0)).isNotDone();
 
     download.complete(CHUNK);
     assertThat(stored).isCompleted();
@@ -54,6 +55,7 @@ class ReceivedChunksTest {
     assertThat(chunks.readChunk(0).join()).isSameAs(storedChunks.get(0));
 
     storedChunks.clear();
+    assertThat(chunks.watchChunk(0)).isCompleted();
     assertThatThrownBy(chunks.readChunk(0)::join).hasCauseInstanceOf(IOException.class);
   }
 
