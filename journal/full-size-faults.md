@@ -7,5 +7,35 @@ Both depend on each trustee's own link and cores, so each needs the 48 machines 
 A first cluster of 48 had only AVX2, where cores bound the count and neither goal can be shown; it was given back unused. **A cheaper question first:** what does each fault cost, and
 does any of them stall the count? That needs full-size lists, but only 20 mixers, of which four are slow.
 
+## All faults at once, with 20 mixers
+
+`09a546b2` on family 25 with AVX-512, whose hosts withheld 7% of the median mixer's cores and 46% of one's. **Close-to-tally was 455 s, and the tally was exact.** The restarted mixer and the four slow
+ones shuffled, and the killed and the cheating mixer did not. Receipts were not checked. Half of the time, the computing threads ran under `SCHED_IDLE`, which gained nothing: a proof took about 2 s to arrive either way.
+
+| Fault | Seconds | Why |
+| --- | --- | --- |
+| Slow mixers relayed the first shuffle | 14 for an output, instead of 5 | The first lease is granted before any waiver is logged, and it named the slow mixers. The holder now reads them from its newest state |
+| The leader died | Not visible | |
+| A mixer cheated | 15 for its step, 8 to the verdict, and 5 to fill the pipeline again | |
+| A mixer restarted with an empty disk | **74** of waiting | It needed 160 s for the log, on one core and at 70 Mbit/s. With 40 mixers its allowance of 90 s could have run out |
+| A mixer was killed | 13 | Its first turn |
+| Each slow mixer | 23 to 34 | See below |
+| Three replicas shuffled for the omitted mixers | 44 | They send nothing ahead of their leases |
+
+## A slow holder
+
 **Question.** A holder with 250 Mbit/s needed 20 s for an output of 8.5 s, and its interface counted twice the bytes. Do fewer chunks in flight cure that? It depends on the round trip, which this
 kernel cannot add, and on the number of relays: 47 machines of 2 cores with `RelayBenchmark`.
+
+A first attempt measured nothing: the benchmark had been broken since announcements name the leased list, and it was not rehearsed. The second ran once for each window, and the link's limit is 10.8 s.
+
+| Chunks in flight | 5 | 8 | **12** | 20 | 72 | 12, growing with prompt receipts |
+| --- | --- | --- | --- | --- | --- | --- |
+| Seconds for the output and the proof | 16.4 | 14.0 | **13.1** | 14.0 | 14.5 | 16.4 |
+| MB sent, for 336 | 354 | 372 | 393 | 475 | 504 | 529 |
+
+**Wrong guess:** that a full link delays receipts. This one drops packets instead, so a window that grows until receipts are late never stops. A slow holder's window is fixed at 12, and its successor takes no second copies.
+
+## Ten slow mixers
+
+Two more clusters of 48 had only AVX2. The first was given back, and the second was used.
