@@ -244,6 +244,8 @@ export function registerVotingTests({ cluster, testInBrowser }: Fixture): void {
     await waitForText(page, "Kontrollieren Sie Ihre Stimme");
     await page.getByRole("combobox").selectOption("fr");
     await inspectScreen(page, "review-french", "Une ligne de tram");
+    // The manifest's texts change at once, and the page's own once their part has loaded.
+    await waitForText(page, "Relisez votre bulletin");
     assert.equal(await page.locator("html").getAttribute("lang"), "fr");
   });
 

@@ -132,7 +132,7 @@ export function registerSessionTests(testSite: SiteTest): void {
     await page.goto(`${site.getVoter(1).url}&lang=de`);
     await waitForText(page, "Die Abstimmung endet am");
     await page.reload();
-    await page.getByLabel("Code 1").waitFor();
+    await waitForText(page, "Die Abstimmung endet am");
     assert.equal(await page.locator("html").getAttribute("lang"), "de");
   });
 
