@@ -5,6 +5,12 @@ import { decodePoint, IDENTITY } from "../math/points";
 import { mapConcurrently } from "./pipeline";
 import type { TaskRunner } from "./tasks";
 
+/** Returns how many lists of `recordCount` records occupy all threads. More would only hold more memory. */
+export function computeListConcurrency(runner: TaskRunner, recordCount: number): number {
+  const segmentCount = Math.ceil(recordCount / runner.segmentLength);
+  return Math.ceil(runner.threadCount / Math.max(1, segmentCount));
+}
+
 /** Returns the index of the first record that is no point, or is `O` although that is forbidden. */
 export async function findInvalidPoint(
   runner: TaskRunner,

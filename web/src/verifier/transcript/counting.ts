@@ -17,7 +17,8 @@ import { evaluateCommitments } from "../proofs/key-generation";
 import type { Decryption } from "../state/decryption";
 import type { ElectionState } from "../state/election-state";
 import type { Totals } from "../state/trustee-entry";
-import { sumWeightedPoints } from "../threads/segments";
+import { mapConcurrently } from "../threads/pipeline";
+import { computeListConcurrency, sumWeightedPoints } from "../threads/segments";
 import { SEGMENT_LENGTH } from "../threads/tasks";
 import { createMisconductList, type TranscriptContext } from "./context";
 import { openList } from "./mixing";
@@ -86,26 +87,39 @@ async function evaluateAccusations(context: CountingContext): Promise<void> {
   }
 }
 
+async function checkClaim(
+  context: CountingContext,
+  { entry, aggregateShares }: Decryption["claims"][number],
+) {
+  const { blobs, runner } = context;
+  const { mixer, replica } = context.state.election.committees;
+  const [first, second] = selectShard(context, entry.shardIndex);
+  const plaintexts = await blobs.openBlob(entry.plaintexts);
+  const verdict = await checkPlaintexts({
+    sumFirstPoints: (seed) => sumWeightedPoints(runner, first, seed),
+    sumSecondPoints: (seed) => sumWeightedPoints(runner, second, seed),
+    sumPlaintexts: (seed) => sumWeightedPoints(runner, plaintexts, seed),
+    claimHash: hex.decode(entry.entryHash),
+    aggregateShares: aggregateShares.map(({ author, proof }) =>
+      attachAuthor(context, author, proof),
+    ),
+    thresholds: { mixer: mixer.threshold, replica: replica.threshold },
+  });
+  return { plaintexts, verdict };
+}
+
 /** Returns the proven plaintexts by shard index. */
 async function verifyPlaintexts(context: CountingContext): Promise<Map<number, RecordList>> {
-  const { blobs, runner, decryption, reportMisconduct } = context;
-  const { mixer, replica } = context.state.election.committees;
+  const { runner, decryption, reportMisconduct } = context;
   const provenShards = new Map<number, RecordList>();
   const provenBlobIds = new Map<number, string>();
+  const results = mapConcurrently(
+    decryption.claims,
+    computeListConcurrency(runner, decryption.getShardStart(1)),
+    (claim) => checkClaim(context, claim),
+  );
   let doneCount = 0;
-  for (const { entry, aggregateShares } of decryption.claims) {
-    const [first, second] = selectShard(context, entry.shardIndex);
-    const plaintexts = await blobs.openBlob(entry.plaintexts);
-    const verdict = await checkPlaintexts({
-      sumFirstPoints: (seed) => sumWeightedPoints(runner, first, seed),
-      sumSecondPoints: (seed) => sumWeightedPoints(runner, second, seed),
-      sumPlaintexts: (seed) => sumWeightedPoints(runner, plaintexts, seed),
-      claimHash: hex.decode(entry.entryHash),
-      aggregateShares: aggregateShares.map(({ author, proof }) =>
-        attachAuthor(context, author, proof),
-      ),
-      thresholds: { mixer: mixer.threshold, replica: replica.threshold },
-    });
+  for await (const [{ entry, aggregateShares }, { plaintexts, verdict }] of results) {
     if (verdict.failure) reportMisconduct(entry, verdict.failure);
     if (verdict.isProven) {
       provenShards.set(entry.shardIndex, plaintexts);

@@ -7,7 +7,7 @@ import { computeDimensions } from "../proofs/bayer-groth/dimensions";
 import type { Review } from "../state/review";
 import type { TrusteeEntry } from "../state/trustee-entry";
 import { mapConcurrently } from "../threads/pipeline";
-import { findInvalidPoint } from "../threads/segments";
+import { computeListConcurrency, findInvalidPoint } from "../threads/segments";
 import { prepareBayerGrothCheck } from "./bayer-groth";
 import { createMisconduct, type TranscriptContext } from "./context";
 import {
@@ -84,13 +84,11 @@ async function prepareProofCheck(
     });
 }
 
-/** Returns how many proofs occupy all threads. More of them would only hold more memory. */
 function getProofConcurrency({ state, runner }: TranscriptContext): number {
   const recordCount = hasCommitments(state.election)
     ? state.election.manifest.roll.size
     : state.ballotBox.currentBallots.count;
-  const segmentCount = Math.ceil(recordCount / runner.segmentLength);
-  return Math.ceil(runner.threadCount / Math.max(1, segmentCount));
+  return computeListConcurrency(runner, recordCount);
 }
 
 /** Returns the author if the entry is invalid, and each replica whose verdict is false. */
