@@ -36,10 +36,10 @@ import org.mixvote.transport.http.HttpStatusException;
  */
 public final class BoardSource extends BoardReader implements AutoCloseable {
   /**
-   * The chunks of two segments of a ciphertext list, or 138 MB, so that one segment arrives while
+   * The chunks of two segments of a ciphertext list, or 69 MB, so that one segment arrives while
    * the other is multiplied.
    */
-  private static final int PREFETCHED_ITEM_COUNT = 256;
+  private static final int PREFETCHED_ITEM_COUNT = 128;
 
   private static final int DIRECTORY_LOAD_COUNT = 16;
 

@@ -40,6 +40,10 @@ public record CascadeParameters(
         IndexRange.MAXIMUM_SEGMENT_SIZE);
   }
 
+  public CascadeParameters withSegmentSize(int size) {
+    return new CascadeParameters(commitmentKey, electionKey, dimensions, size);
+  }
+
   /** Builds the tables that a prover otherwise builds first: 128 MB for 4,000,000 ballots. */
   public void prepareProving() {
     commitmentKey.prepareProving(dimensions.getBallotCount());

@@ -14,6 +14,7 @@ import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.mixvote.common.Hash;
 import org.mixvote.common.VerificationException;
+import org.mixvote.crypto.bayergroth.CascadeParameters;
 import org.mixvote.crypto.bayergroth.VerificationRun;
 import org.mixvote.crypto.elgamal.CiphertextList;
 import org.mixvote.crypto.elgamal.ListHandle;
@@ -35,6 +36,9 @@ import org.mixvote.tlog.blob.BlobReference;
 public final class BatchChecker implements CascadeChecker {
   /** A proof or a list that a batch reads once. */
   public record StreamedBlob(BlobReference reference, boolean isCiphertextList) {}
+
+  /** Half of a trustee's, because segments are most of an audit's memory beside its state. */
+  private static final int SEGMENT_SIZE = 1 << 19;
 
   private final CascadeVerifier verifier;
   private final Set<Hash> validEntryHashes;
@@ -188,12 +192,14 @@ public final class BatchChecker implements CascadeChecker {
       BayerGrothVerifier proofVerifier,
       ElectionSnapshot snapshot,
       List<Logged<ShuffleMessage>> shuffles) {
+    CascadeParameters parameters =
+        proofVerifier.createParameters(snapshot).withSegmentSize(SEGMENT_SIZE);
     for (List<Logged<ShuffleMessage>> steps : splitIntoRuns(shuffles)) {
       VerificationRun run = VerificationRun.startWithReproducibleWeights();
       for (Logged<ShuffleMessage> shuffle : steps) {
         run =
             run.append(
-                proofVerifier.decodeProof(snapshot, shuffle),
+                proofVerifier.decodeProof(snapshot, shuffle, parameters),
                 getList(snapshot, shuffle.message().inputHash()));
       }
       run.close(getList(snapshot, steps.getLast().message().getOutputHash()));

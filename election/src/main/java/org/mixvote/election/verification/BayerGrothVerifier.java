@@ -45,9 +45,15 @@ public final class BayerGrothVerifier implements ProofVerifier {
 
   /** Reads the proof of {@code shuffle}, and throws if it fails {@code proof.encoding}. */
   public DecodedProof decodeProof(ElectionSnapshot snapshot, Logged<ShuffleMessage> shuffle) {
+    return decodeProof(snapshot, shuffle, createParameters(snapshot));
+  }
+
+  /** {@code parameters} are those of {@link #createParameters}, with any segment size. */
+  DecodedProof decodeProof(
+      ElectionSnapshot snapshot, Logged<ShuffleMessage> shuffle, CascadeParameters parameters) {
     BlobReference proof = shuffle.message().reply().reference();
     return DecodedProof.decode(
-        createStatement(snapshot, shuffle), proof.id(), BlobRecords.open(blobs, proof));
+        createStatement(snapshot, shuffle, parameters), proof.id(), BlobRecords.open(blobs, proof));
   }
 
   @Override
@@ -61,16 +67,17 @@ public final class BayerGrothVerifier implements ProofVerifier {
       ElectionSnapshot snapshot, Logged<ShuffleMessage> shuffle, ListHandle input) {
     ShuffleMessage message = shuffle.message();
     PlainVerifier.verifyStep(
-        createStatement(snapshot, shuffle),
+        createStatement(snapshot, shuffle, createParameters(snapshot)),
         BlobRecords.open(blobs, message.reply().reference()),
         input,
         ListHandle.decodeOnDemand(BlobRecords.open(blobs, message.output().reference())));
   }
 
   /** The state rules have checked that the entry's author and input are those of its lease. */
-  private StepStatement createStatement(ElectionSnapshot snapshot, Logged<ShuffleMessage> shuffle) {
+  private static StepStatement createStatement(
+      ElectionSnapshot snapshot, Logged<ShuffleMessage> shuffle, CascadeParameters parameters) {
     return new StepStatement(
-        createParameters(snapshot),
+        parameters,
         AuthorContexts.computeContext(snapshot.manifest(), shuffle.author()),
         shuffle.message().inputHash(),
         shuffle.message().getOutputHash());
