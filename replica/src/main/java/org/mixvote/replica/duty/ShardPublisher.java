@@ -10,6 +10,7 @@ import org.mixvote.common.Hash;
 import org.mixvote.common.VerificationException;
 import org.mixvote.crypto.records.RecordSource;
 import org.mixvote.election.entry.PlaintextsMessage;
+import org.mixvote.election.participant.TrusteeId;
 import org.mixvote.election.state.ElectionSnapshot;
 import org.mixvote.election.state.Phase;
 import org.mixvote.trustee.board.TrusteeBoard;
@@ -20,6 +21,7 @@ import org.mixvote.trustee.slice.PlaintextCheck;
 import org.mixvote.trustee.slice.ShardCollector;
 import org.mixvote.trustee.slice.SliceExchange;
 import org.mixvote.trustee.slice.SlicePlan;
+import org.mixvote.trustee.slice.SliceRequest;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -106,6 +108,7 @@ final class ShardPublisher {
         if (defect.isPresent()) {
           LOGGER.warn("a trustee falsified a slice of shard {}", shardIndex);
           hasMetFalsePlaintexts = true;
+          requestSignedShards(snapshot);
           return;
         }
         timer.endPhase("check");
@@ -116,6 +119,13 @@ final class ShardPublisher {
       }
     } catch (CancellationException _) {
       LOGGER.info("shard {} is left to another replica", shardIndex);
+    }
+  }
+
+  /** A trustee that misses the request sends its shard after a timeout, so none is repeated. */
+  private void requestSignedShards(ElectionSnapshot snapshot) {
+    for (TrusteeId trustee : snapshot.manifest().getTrustees()) {
+      var _ = board.getSliceExchange().sendRequest(trustee, new SliceRequest.SignedShard(), 0);
     }
   }
 

@@ -10,6 +10,7 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import org.mixvote.common.Hash;
 import org.mixvote.election.participant.TrusteeId;
@@ -49,6 +50,9 @@ final class InMemoryBoard {
   }
 
   volatile SliceFault sliceFault = (_, _, answer) -> answer;
+
+  /** Selects the requests that reach no peer. */
+  volatile Predicate<SliceRequest> isRequestLost = _ -> false;
 
   /** Unless a test lowers this, no list is decrypted in slices. */
   volatile int minimumSlicedBallotCount = Integer.MAX_VALUE;
@@ -173,6 +177,9 @@ final class InMemoryBoard {
     @Override
     public CompletableFuture<byte[]> sendRequest(
         TrusteeId peer, SliceRequest request, int maximumByteCount) {
+      if (isRequestLost.test(request)) {
+        return new CompletableFuture<>();
+      }
       return sliceFault.apply(
           peer,
           request,

@@ -131,15 +131,19 @@ class SlicedDecryptionTest extends TrusteeFixture {
   }
 
   @Test
+  void falseSliceOfACombinerCostsNoTimeout() throws Exception {
+    board.sliceFault = (_, request, answer) -> falsifyFirstShard(request, answer);
+    startTrusteesExcept();
+    runVoting();
+
+    assertThat(awaitCorrectResult().misconduct()).isEmpty();
+    assertThat(board.hasReceivedBlobs()).isTrue();
+  }
+
+  @Test
   void replicasPublishNoFalseSliceOfACombiner() throws Exception {
-    byte[] vote = MANIFEST.getAnswerCodec().encode(List.of(2)).toBytes();
-    board.sliceFault =
-        (_, request, answer) ->
-            request.equals(new SliceRequest.Plaintexts(0))
-                    || request.equals(new SliceRequest.Plaintexts(1))
-                ? answer.thenApply(
-                    body -> Arrays.equals(body, vote) ? Point.GENERATOR.toBytes() : vote)
-                : answer;
+    board.isRequestLost = SliceRequest.SignedShard.class::isInstance;
+    board.sliceFault = (_, request, answer) -> falsifyFirstShard(request, answer);
     startTrusteesExcept();
     runVoting();
     waitUntil(
@@ -155,6 +159,7 @@ class SlicedDecryptionTest extends TrusteeFixture {
 
   @Test
   void falseShareThatSpoilsTheSlicesNamesItsAuthor() throws Exception {
+    board.isRequestLost = SliceRequest.SignedShard.class::isInstance;
     getInterceptor(MIXERS.getFirst()).shareInputFault =
         list -> new CiphertextList(list.second(), list.second());
     board.sliceFault =
@@ -215,6 +220,7 @@ class SlicedDecryptionTest extends TrusteeFixture {
     assertThat(isAnswered(server, MIXERS.getLast(), new SliceRequest.Share(0))).isTrue();
     assertThat(isAnswered(server, MIXERS.getLast(), new SliceRequest.Share(999))).isFalse();
     assertThat(isAnswered(server, MIXERS.getLast(), aggregate)).isFalse();
+    assertThat(isAnswered(server, MIXERS.getLast(), new SliceRequest.SignedShard())).isFalse();
     assertThat(
             IntStream.range(0, 20)
                 .filter(_ -> isAnswered(server, REPLICAS.getFirst(), aggregate))
@@ -224,6 +230,15 @@ class SlicedDecryptionTest extends TrusteeFixture {
 
     trustees.get(server).raiseAlarm(new VerificationException("log.fork", "injected"));
     assertThat(isAnswered(server, MIXERS.getLast(), new SliceRequest.Share(0))).isFalse();
+  }
+
+  private static CompletableFuture<byte[]> falsifyFirstShard(
+      SliceRequest request, CompletableFuture<byte[]> answer) {
+    byte[] vote = MANIFEST.getAnswerCodec().encode(List.of(2)).toBytes();
+    return request.equals(new SliceRequest.Plaintexts(0))
+            || request.equals(new SliceRequest.Plaintexts(1))
+        ? answer.thenApply(body -> Arrays.equals(body, vote) ? Point.GENERATOR.toBytes() : vote)
+        : answer;
   }
 
   private boolean isAnswered(TrusteeId server, TrusteeId sender, SliceRequest request) {

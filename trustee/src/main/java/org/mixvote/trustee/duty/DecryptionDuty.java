@@ -8,6 +8,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.function.BooleanSupplier;
 import org.mixvote.crypto.decryption.ProvenShare;
 import org.mixvote.crypto.elgamal.ListHandle;
 import org.mixvote.crypto.records.IndexRange;
@@ -166,9 +167,14 @@ public final class DecryptionDuty implements Duty {
         manifest.getTimeouts().computeCombinationTimeoutMs(snapshot.turnout().voterCount());
     DecryptionChecker checker = context.pipeline().getDecryptionChecker(snapshot);
     for (Map.Entry<Integer, ShardDelivery> shard : deliveries.entrySet()) {
-      shard
-          .getValue()
-          .resendShard(clock, timeoutMs, () -> isShardNeeded(checker, snapshot, shard.getKey()));
+      ShardDelivery delivery = shard.getValue();
+      BooleanSupplier isNeeded = () -> isShardNeeded(checker, snapshot, shard.getKey());
+      if (delivery.isUnsent()
+          && slicedShare.isShardRequested(shard.getKey())
+          && isNeeded.getAsBoolean()) {
+        delivery.sendToNextReplica(clock);
+      }
+      delivery.resendShard(clock, timeoutMs, isNeeded);
     }
   }
 

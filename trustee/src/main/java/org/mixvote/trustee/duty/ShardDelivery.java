@@ -58,6 +58,10 @@ final class ShardDelivery {
     restartTimeout(clock);
   }
 
+  boolean isUnsent() {
+    return uploads.isEmpty();
+  }
+
   void restartTimeout(BoardClock clock) {
     timeoutStartUptimeMs = clock.uptimeMs();
   }
@@ -69,7 +73,7 @@ final class ShardDelivery {
    */
   void resendShard(BoardClock clock, long timeoutMs, BooleanSupplier isNeeded)
       throws InterruptedException {
-    long delayMs = uploads.isEmpty() ? timeoutMs / FIRST_TIMEOUT_DIVISOR : timeoutMs;
+    long delayMs = isUnsent() ? timeoutMs / FIRST_TIMEOUT_DIVISOR : timeoutMs;
     boolean isNextRecipientDue =
         newestUpload.isCompletedExceptionally()
             || clock.uptimeMs() - timeoutStartUptimeMs >= delayMs;

@@ -26,7 +26,7 @@ final class SlicedShare {
   private final DutyContext context;
   private final TrusteeBoard board;
   private @Nullable ShareSlices slices;
-  private boolean isReleased;
+  private @Nullable SliceServer server;
 
   SlicedShare(DutyContext context, TrusteeBoard board) {
     this.context = context;
@@ -76,14 +76,17 @@ final class SlicedShare {
    */
   ShareSlices releaseShare(ElectionSnapshot snapshot, ListHandle sealedList) {
     ShareSlices share = selectSlices(snapshot.getSealedListHash().orElseThrow());
-    if (!isReleased && context.isDecrypting()) {
+    if (server == null && context.isDecrypting()) {
       SliceExchange exchange = board.getSliceExchange();
-      SliceServer server = new SliceServer(context, exchange, share, sealedList);
+      server = new SliceServer(context, exchange, share, sealedList);
       exchange.serveRequests(share.getListHash(), server);
-      isReleased = true;
       server.startCombinations();
     }
     return share;
+  }
+
+  boolean isShardRequested(int shardIndex) {
+    return server != null && server.isShardRequested(shardIndex);
   }
 
   /** A prediction: another trustee can still post {@code Ready}, or the shuffle be rejected. */

@@ -21,6 +21,12 @@ public sealed interface SliceRequest {
   /** Asks for an empty answer, which shows that the recipient has released its share. */
   record Readiness() implements SliceRequest {}
 
+  /**
+   * Asks for an empty answer, and for the signed shard of the sending replica's index as soon as it
+   * is proven. The sender has met a false slice.
+   */
+  record SignedShard() implements SliceRequest {}
+
   static SliceRequest decode(ByteReader reader) {
     int type = reader.readUint8();
     return switch (type) {
@@ -28,7 +34,8 @@ public sealed interface SliceRequest {
       case 2 -> new Plaintexts(reader.readUint16());
       case 3 -> new Aggregate(reader.readUint16(), reader.readHash());
       case 4 -> new Readiness();
-      default -> throw new MalformedDataException("type is " + type + ", expected 1 to 4");
+      case 5 -> new SignedShard();
+      default -> throw new MalformedDataException("type is " + type + ", expected 1 to 5");
     };
   }
 
@@ -40,6 +47,7 @@ public sealed interface SliceRequest {
       case Aggregate(int shardIndex, Hash nonce) ->
           writer.writeUint8(3).writeUint16(shardIndex).writeHash(nonce).toBytes();
       case Readiness() -> writer.writeUint8(4).toBytes();
+      case SignedShard() -> writer.writeUint8(5).toBytes();
     };
   }
 }

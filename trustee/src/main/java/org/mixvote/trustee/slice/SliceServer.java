@@ -1,7 +1,9 @@
 package org.mixvote.trustee.slice;
 
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
@@ -40,6 +42,7 @@ public final class SliceServer implements SliceExchange.Handler {
   private final Map<Integer, CompletableFuture<byte[]>> plaintextsBySlice = new HashMap<>();
   private final Map<TrusteeId, Integer> substitutionCounts = new HashMap<>();
   private final Map<TrusteeId, Integer> aggregateCounts = new HashMap<>();
+  private final Set<Integer> requestedShardIndexes = new HashSet<>();
 
   /** {@code share} must be of {@code sealedList}. */
   public SliceServer(
@@ -59,12 +62,24 @@ public final class SliceServer implements SliceExchange.Handler {
             sliceIndex -> plaintextsBySlice.computeIfAbsent(sliceIndex, this::startCombination));
   }
 
+  /** Tells whether the replica {@code shardIndex} has asked for its signed shard. */
+  public synchronized boolean isShardRequested(int shardIndex) {
+    return requestedShardIndexes.contains(shardIndex);
+  }
+
   @Override
   public synchronized CompletableFuture<byte[]> handleRequest(
       TrusteeId sender, SliceRequest request) {
     CompletableFuture<byte[]> answer =
         switch (request) {
           case SliceRequest.Readiness() -> CompletableFuture.completedFuture(new byte[0]);
+          case SliceRequest.SignedShard() -> {
+            if (sender.isMixer()) {
+              throw new RejectedExecutionException(sender + " combines no shard");
+            }
+            requestedShardIndexes.add(sender.index());
+            yield CompletableFuture.completedFuture(new byte[0]);
+          }
           case SliceRequest.Share(int sliceIndex) -> share.awaitSlice(requireSlice(sliceIndex));
           case SliceRequest.Plaintexts(int sliceIndex) ->
               plaintextsBySlice.computeIfAbsent(
