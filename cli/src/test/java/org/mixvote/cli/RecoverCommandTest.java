@@ -11,7 +11,6 @@ import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import org.mixvote.board.Board;
 import org.mixvote.election.participant.TrusteeId;
 import org.mixvote.election.testing.TestElection;
@@ -54,21 +53,21 @@ class RecoverCommandTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "the progress omits the disk status",
-      withExceptions = AssertionError.class)
   void restoredDiskIsNotReportedLikeAnIntactOne() throws IOException {
     Path dataDirectory = directory.resolve("data");
     Replica.initialize(
         dataDirectory, ELECTION.getManifest(), ELECTION.getKey(TrusteeId.ofReplica(0)));
     runReplicaCommand(0, "recover");
-    String intactOutput = output.toString();
+    assertThat(output.toString()).contains("height 0").doesNotContain("cannot be the donor");
 
     Board.markRestored(
         Replica.getBoardDirectory(dataDirectory), ELECTION.getManifest().getLogIdentity(), 0);
     runReplicaCommand(0, "recover");
+    runReplicaCommand(0, "recover", "--json");
 
-    assertThat(output.toString()).isNotEqualTo(intactOutput.repeat(2));
+    assertThat(output.toString())
+        .contains("cannot be the donor")
+        .containsPattern("\"intact\" ?: ?false");
   }
 
   private int runReplicaCommand(int replicaIndex, String... subcommand) {

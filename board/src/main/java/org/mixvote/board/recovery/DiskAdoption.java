@@ -40,6 +40,6 @@ public final class DiskAdoption {
             .filter(prepared -> prepared.block().getHeight() == height)
             .map(CertifiedBlock::round)
             .orElse(VoteStatement.NO_ROUND);
-    return new DiskProgress(height, preparedRound);
+    return new DiskProgress(height, preparedRound, store.readDiskStatus().isIntact());
   }
 }

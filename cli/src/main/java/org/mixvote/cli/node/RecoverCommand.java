@@ -49,8 +49,14 @@ final class RecoverCommand implements Callable<Integer> {
     DiskProgress progress = Board.readProgress(directory, manifest.getLogIdentity(), index);
     output.printResult(
         progress,
-        "Replica %s is at height %s with prepared round %s."
-            .formatted(index, progress.height(), progress.preparedRound()));
+        "Replica %s is at height %s with prepared round %s.%s"
+            .formatted(
+                index,
+                progress.height(),
+                progress.preparedRound(),
+                progress.intact()
+                    ? ""
+                    : " Its disk is restored, replaced or damaged, so it counts as lost and cannot be the donor."));
     return ExitStatus.SUCCESS;
   }
 }
