@@ -1,6 +1,7 @@
 package org.mixvote.cli;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.mixvote.cli.CommandResult.runCommand;
 
 import java.io.IOException;
@@ -9,9 +10,14 @@ import java.io.Writer;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
+import java.nio.file.attribute.FileTime;
+import java.nio.file.attribute.PosixFilePermission;
+import java.nio.file.attribute.PosixFilePermissions;
 import java.time.OffsetDateTime;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -26,6 +32,8 @@ import org.mixvote.board.environment.DiskStatus;
 import org.mixvote.board.message.Block;
 import org.mixvote.board.message.CertifiedBlock;
 import org.mixvote.board.state.Entry;
+import org.mixvote.board.storage.BoardSnapshots;
+import org.mixvote.board.storage.DirectoryInUseException;
 import org.mixvote.board.storage.RocksBoardStore;
 import org.mixvote.board.storage.StoreOwner;
 import org.mixvote.common.Directories;
@@ -218,6 +226,40 @@ class DataDirectoryTest {
 
     restoreBackup().assertSuccess();
     assertThat(restored.resolve(path)).hasContent("foreign");
+  }
+
+  @Test
+  void readOnlySourceIsBackedUpWithoutAWrite() throws IOException {
+    Blob blob = initializeReplicaWithLoggedBlob();
+    BlobStore.open(Replica.getBlobDirectory(data)).writeBlob(blob);
+    Map<Path, FileTime> expectedTimes = readModificationTimes(data);
+    Set<PosixFilePermission> permissions = Files.getPosixFilePermissions(data);
+    Files.setPosixFilePermissions(data, PosixFilePermissions.fromString("r-x------"));
+
+    CommandResult result =
+        runCommand("backup --data-directory ? --output-directory ?", data, backup);
+
+    Files.setPosixFilePermissions(data, permissions);
+    result.assertSuccess();
+    assertThat(readModificationTimes(data)).isEqualTo(expectedTimes);
+    restoreBackup().assertSuccess();
+    assertThat(readDiskStatus(restored)).isEqualTo(DiskStatus.STALE);
+    assertThat(readDiskStatus(data)).isEqualTo(DiskStatus.GENESIS);
+    assertThat(BoardSnapshots.verifySnapshot(Replica.getBoardDirectory(restored)))
+        .isPositive()
+        .isEqualTo(BoardSnapshots.verifySnapshot(Replica.getBoardDirectory(data)));
+  }
+
+  @Test
+  void databaseOfARunningBoardIsNotCopied() throws IOException {
+    files.initializeNode(REPLICA, data, "").assertSuccess();
+    Path board = Replica.getBoardDirectory(data);
+    StoreOwner owner = new StoreOwner(ELECTION.getManifest().getLogIdentity().logId(), 0);
+
+    try (var _ = RocksBoardStore.open(board, owner)) {
+      assertThatThrownBy(() -> BoardSnapshots.copySnapshot(board, backup))
+          .isInstanceOf(DirectoryInUseException.class);
+    }
   }
 
   @Test
@@ -441,6 +483,14 @@ class DataDirectoryTest {
     Files.writeString(data.resolve(CHUNK_PATH), "chunk");
     runCommand("backup --data-directory ? --output-directory ?" + options, data, backup)
         .assertSuccess();
+  }
+
+  private static Map<Path, FileTime> readModificationTimes(Path root) throws IOException {
+    Map<Path, FileTime> times = new HashMap<>(Map.of(root, Files.getLastModifiedTime(root)));
+    for (Path path : Directories.walkContent(root)) {
+      times.put(path, Files.getLastModifiedTime(path));
+    }
+    return times;
   }
 
   private CommandResult restoreBackup() {

@@ -1,6 +1,7 @@
 package org.mixvote.board.storage;
 
 import java.io.IOException;
+import java.io.InputStream;
 import java.nio.channels.FileChannel;
 import java.nio.channels.OverlappingFileLockException;
 import java.nio.file.DirectoryStream;
@@ -18,6 +19,7 @@ import org.rocksdb.RocksDB;
 
 /** A board's directory, locked against other processes until it is closed. */
 final class BoardDirectory implements AutoCloseable {
+  private static final String LOCK_NAME = "lock";
   private static final String DAMAGED_NAME = "damaged-database";
   private static final int MAXIMUM_DAMAGED_COUNT = 10;
 
@@ -33,9 +35,10 @@ final class BoardDirectory implements AutoCloseable {
   static BoardDirectory lockDirectory(Path path) throws IOException {
     DurableFiles.createDirectories(path);
     FileChannel channel =
-        FileChannel.open(path.resolve("lock"), StandardOpenOption.CREATE, StandardOpenOption.WRITE);
+        FileChannel.open(
+            path.resolve(LOCK_NAME), StandardOpenOption.CREATE, StandardOpenOption.WRITE);
     try {
-      if (!tryLock(channel)) {
+      if (!tryLock(channel, /* isShared= */ false)) {
         throw new DirectoryInUseException(path);
       }
       loadNativeLibrary(path.resolve("native"));
@@ -43,6 +46,27 @@ final class BoardDirectory implements AutoCloseable {
     } catch (IOException | RuntimeException exception) {
       channel.close();
       throw exception;
+    }
+  }
+
+  /**
+   * Copies the database in {@code path} to the board directory {@code target}, and writes nothing
+   * to {@code path}. No board can start there meanwhile.
+   */
+  static void copyDatabase(Path path, Path target) throws IOException {
+    Path lockFile = path.resolve(LOCK_NAME);
+    // A directory without that file has never been opened, as after a restore.
+    try (FileChannel channel = Files.exists(lockFile) ? FileChannel.open(lockFile) : null) {
+      if (channel != null && !tryLock(channel, /* isShared= */ true)) {
+        throw new DirectoryInUseException(path);
+      }
+      Files.createDirectories(getDatabasePath(target));
+      for (Path file : Directories.listFileSizes(getDatabasePath(path)).keySet()) {
+        // A copy from a path would keep the permissions of a read-only file.
+        try (InputStream input = Files.newInputStream(file)) {
+          Files.copy(input, getDatabasePath(target).resolve(file.getFileName()));
+        }
+      }
     }
   }
 
@@ -116,9 +140,9 @@ final class BoardDirectory implements AutoCloseable {
     return path.toString();
   }
 
-  private static boolean tryLock(FileChannel channel) throws IOException {
+  private static boolean tryLock(FileChannel channel, boolean isShared) throws IOException {
     try {
-      return channel.tryLock() != null;
+      return channel.tryLock(0, Long.MAX_VALUE, isShared) != null;
     } catch (OverlappingFileLockException _) {
       return false;
     }

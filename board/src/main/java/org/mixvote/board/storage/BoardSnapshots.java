@@ -28,6 +28,16 @@ public final class BoardSnapshots {
     }
   }
 
+  /**
+   * Like {@link #writeSnapshot}, but copies every file, and only reads {@code boardDirectory}.
+   *
+   * @throws DirectoryInUseException if the replica is running
+   */
+  public static void copySnapshot(Path boardDirectory, Path snapshotDirectory) throws IOException {
+    requireDatabase(boardDirectory);
+    BoardDirectory.copyDatabase(boardDirectory, snapshotDirectory);
+  }
+
   /** Verifies the checksums of all tables, and returns the number of log entries. */
   public static long verifySnapshot(Path snapshotDirectory) throws IOException {
     try (BoardDirectory directory = lockExistingDirectory(snapshotDirectory);
@@ -82,9 +92,13 @@ public final class BoardSnapshots {
   }
 
   private static BoardDirectory lockExistingDirectory(Path path) throws IOException {
+    requireDatabase(path);
+    return BoardDirectory.lockDirectory(path);
+  }
+
+  private static void requireDatabase(Path path) throws NoSuchFileException {
     if (!hasDatabase(path)) {
       throw new NoSuchFileException(path.toString(), null, "holds no board");
     }
-    return BoardDirectory.lockDirectory(path);
   }
 }

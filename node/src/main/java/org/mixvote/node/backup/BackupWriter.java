@@ -3,9 +3,11 @@ package org.mixvote.node.backup;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.nio.file.FileAlreadyExistsException;
+import java.nio.file.FileStore;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
+import java.nio.file.attribute.PosixFilePermission;
 import java.nio.file.attribute.UserPrincipal;
 import java.time.Clock;
 import java.time.Duration;
@@ -41,6 +43,9 @@ public final class BackupWriter {
 
   /** A blob is logged once a quorum has it, so a running replica can briefly lack the newest. */
   private static final Duration REPLICATION_TIMEOUT = Duration.ofSeconds(60);
+
+  /** For the database's native library, and the tables that opening it flushes. */
+  private static final long MINIMUM_FREE_BYTE_COUNT = 1L << 30;
 
   /** Matches every path that a node writes. Other files are left by editors and file systems. */
   private static final Pattern OWN_PATH = Pattern.compile("(\\w[\\w.-]*/)*\\w[\\w.-]*");
@@ -90,6 +95,18 @@ public final class BackupWriter {
   }
 
   private BackupSummary copyReplica(Path outputDirectory, Manifest manifest) throws IOException {
+    if (!canHoldSnapshot(dataDirectory)) {
+      Path snapshotDirectory = outputDirectory.resolve("snapshot" + DurableFiles.TEMPORARY_SUFFIX);
+      try {
+        addPostponements();
+        BoardSnapshots.copySnapshot(Replica.getBoardDirectory(dataDirectory), snapshotDirectory);
+        return copyWithSnapshot(snapshotDirectory, outputDirectory, manifest);
+      } catch (DirectoryInUseException _) {
+        // A running replica writes its snapshot only to its data directory.
+      } finally {
+        Directories.deleteDirectory(snapshotDirectory);
+      }
+    }
     requireOwningUser();
     Path snapshotDirectory = ReplicaAdmin.getSnapshotDirectory(dataDirectory);
     try (var _ = OperationLock.acquireLock(dataDirectory.resolve("backup-lock"), "backup")) {
@@ -97,20 +114,36 @@ public final class BackupWriter {
       Files.createDirectory(snapshotDirectory);
       try {
         addPostponements();
-        long logSize = writeSnapshot(snapshotDirectory);
-        Set<Hash> blobIds =
-            includesBlobs && logSize > 0
-                ? LoggedBlobs.readBlobIds(snapshotDirectory, manifest)
-                : Set.of();
-        addSnapshot(snapshotDirectory);
-        if (includesBlobs) {
-          addBlobs(blobIds);
-        }
-        return copyFiles(outputDirectory, logSize);
+        writeSnapshot(snapshotDirectory, manifest);
+        return copyWithSnapshot(snapshotDirectory, outputDirectory, manifest);
       } finally {
         Directories.deleteDirectory(snapshotDirectory);
       }
     }
+  }
+
+  /** The permission also counts for root, which could write without it. */
+  private static boolean canHoldSnapshot(Path directory) throws IOException {
+    FileStore store = Files.getFileStore(directory);
+    return !store.isReadOnly()
+        && store.getUsableSpace() >= MINIMUM_FREE_BYTE_COUNT
+        && Files.getPosixFilePermissions(directory).contains(PosixFilePermission.OWNER_WRITE);
+  }
+
+  private BackupSummary copyWithSnapshot(
+      Path snapshotDirectory, Path outputDirectory, Manifest manifest) throws IOException {
+    long logSize = BoardSnapshots.verifySnapshot(snapshotDirectory);
+    // Marked here and not when restoring, so that a backup that is copied back by hand is safe too.
+    Board.markRestored(snapshotDirectory, manifest.getLogIdentity(), node.index());
+    Set<Hash> blobIds =
+        includesBlobs && logSize > 0
+            ? LoggedBlobs.readBlobIds(snapshotDirectory, manifest)
+            : Set.of();
+    addSnapshot(snapshotDirectory);
+    if (includesBlobs) {
+      addBlobs(blobIds);
+    }
+    return copyFiles(outputDirectory, logSize);
   }
 
   /** Call it before the snapshot: the replica deletes a postponement's file once it is logged. */
@@ -159,10 +192,8 @@ public final class BackupWriter {
     }
   }
 
-  /** Returns the log size of the verified snapshot. */
-  private long writeSnapshot(Path snapshotDirectory) throws IOException {
+  private void writeSnapshot(Path snapshotDirectory, Manifest manifest) throws IOException {
     NodeSettings settings = node.toSettings(dataDirectory, Map.of());
-    Manifest manifest = settings.readManifest();
     try {
       BoardSnapshots.writeSnapshot(Replica.getBoardDirectory(dataDirectory), snapshotDirectory);
     } catch (DirectoryInUseException inUse) {
@@ -180,10 +211,6 @@ public final class BackupWriter {
           admin,
           endpoint -> endpoint.post(ReplicaAdmin.SNAPSHOT_PATH, new byte[0], 0, SNAPSHOT_TIMEOUT));
     }
-    long logSize = BoardSnapshots.verifySnapshot(snapshotDirectory);
-    // Marked here and not when restoring, so that a backup that is copied back by hand is safe too.
-    Board.markRestored(snapshotDirectory, manifest.getLogIdentity(), node.index());
-    return logSize;
   }
 
   /** A listing skips what has vanished, so it cannot tell that the directory is being deleted. */
@@ -222,8 +249,9 @@ public final class BackupWriter {
   }
 
   private void addSource(String path, Checksums.Source source, long size) {
-    sourcesByPath.put(path, source);
-    byteCount += size;
+    if (sourcesByPath.put(path, source) == null) {
+      byteCount += size;
+    }
   }
 
   private BackupSummary copyFiles(Path outputDirectory, long logSize) throws IOException {
