@@ -2,6 +2,7 @@ package org.mixvote.replica;
 
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.Optional;
 import java.util.function.Supplier;
 import org.mixvote.board.Board;
@@ -98,6 +99,18 @@ public final class ReplicaAdmin implements AdminExtension {
   @Override
   public boolean lacksBlobs() {
     return data.lacksBlobs();
+  }
+
+  @Override
+  public List<Path> listSeparateDirectories() {
+    return List.of(
+        Replica.getBlobDirectory(configuration.dataDirectory()),
+        Replica.getBoardDirectory(configuration.dataDirectory()));
+  }
+
+  @Override
+  public Optional<IOException> findWriteFailure() {
+    return data.findWriteFailure();
   }
 
   @Override

@@ -129,7 +129,7 @@ class ForkAlarmTest {
       for (TrusteeId trustee : committee.getMembers()) {
         boolean isReporter = trustee.role() == role && trustee.index() < reporterCount;
         NodeReport report =
-            new NodeReport("1", true, false, isReporter ? check : null, 0, false, null);
+            new NodeReport("1", true, false, isReporter ? check : null, 0, false, false, null);
         PeerProbe.Result result =
             new PeerProbe.Result(
                 Health.State.READY, Optional.of(report), OptionalLong.empty(), Optional.empty());
@@ -159,7 +159,7 @@ class ForkAlarmTest {
     for (Committee committee : List.of(Committee.ofMixers(4), Committee.ofReplicas(1))) {
       for (TrusteeId trustee : committee.getMembers()) {
         Optional<NodeReport> report =
-            Optional.of(new NodeReport("1", false, false, "log.fork", 0, false, null))
+            Optional.of(new NodeReport("1", false, false, "log.fork", 0, false, false, null))
                 .filter(_ -> trustee.equals(reporter));
         Health.State state = report.isPresent() ? Health.State.NOT_READY : Health.State.UNREACHABLE;
         observations.put(

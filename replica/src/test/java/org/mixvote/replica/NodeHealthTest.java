@@ -3,6 +3,8 @@ package org.mixvote.replica;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.File;
+import java.io.IOException;
+import java.lang.reflect.Proxy;
 import java.net.URI;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
@@ -13,6 +15,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
+import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -34,6 +37,9 @@ import org.mixvote.election.participant.Role;
 import org.mixvote.election.participant.TrusteeId;
 import org.mixvote.election.testing.TestElection;
 import org.mixvote.transport.http.HttpEndpoint;
+import org.mixvote.trustee.TrusteeDecorator;
+import org.mixvote.trustee.board.TrusteeBoard;
+import org.mixvote.trustee.board.ViewFeed;
 import org.mixvote.trustee.mixer.Mixer;
 import org.mixvote.trustee.mixer.MixerConfiguration;
 import org.mixvote.trustee.node.Release;
@@ -134,6 +140,66 @@ class NodeHealthTest {
       assertThat(Readiness.listProblems(failing)).contains("too few mixers for shuffle");
       Files.delete(checkpoint.toPath());
       waitForStatus(local, status -> getNode(status, MIXER).state() == State.READY);
+    }
+  }
+
+  /** A dangling link and a misplaced file stand for a full volume, which a test cannot mount. */
+  @Test
+  void replicaReportsALinkedBlobVolumeWithoutSpace() throws Exception {
+    try (LocalElection local = new LocalElection(directory, 1)) {
+      local.moveReplica(0);
+      TrusteeId self = TrusteeId.ofReplica(0);
+      Address admin = local.getAddresses().findAdminAddress(self).orElseThrow();
+      Path blobs = Files.createDirectory(directory.resolve("volume"));
+      Path link = Files.createSymbolicLink(directory.resolve("replica-0/blobs"), blobs);
+      local.startReplica(0);
+      waitForStatus(local, status -> getNode(status, self).state() == State.READY);
+      assertThat(fetchMetrics(local, admin)).doesNotContain("mixvote_disk_free_bytes 0.0");
+
+      replaceLink(link, directory.resolve("absent"));
+      assertThat(fetchMetrics(local, admin)).contains("mixvote_disk_free_bytes 0.0");
+
+      replaceLink(link, blobs);
+      // This file fails the upload of the mixer's commitment.
+      Path obstacle = Files.createFile(blobs.resolve("uploaders"));
+      local.startMixer();
+      waitForStatus(local, status -> getNode(status, self).state() == State.NOT_READY);
+
+      Files.delete(obstacle);
+      waitForStatus(local, status -> getNode(status, self).state() == State.READY);
+    }
+  }
+
+  @Test
+  void mixerWithoutACheckpointReportsThatItIsAwaited() throws Exception {
+    try (LocalElection local = new LocalElection(directory, 1)) {
+      Address admin = LocalElection.findFreeAddresses(1).getFirst();
+      AddressBook addresses =
+          new AddressBook(
+              local.getAddresses().replicas(),
+              List.of(new MixerAddresses(local.getAddresses().getNodeAddress(MIXER), admin)));
+      TestElection election = local.getElection();
+      try (var _ =
+          Mixer.start(
+              new MixerConfiguration(
+                  election.getManifest(),
+                  addresses,
+                  election.getKey(MIXER),
+                  directory.resolve("mixer")),
+              new TrusteeDecorator(NodeHealthTest::withholdViews, UnaryOperator.identity()))) {
+        assertThat(fetchMetrics(local, admin)).contains("mixvote_awaited 0.0");
+
+        local.startReplica(0);
+        while (!fetchMetrics(local, admin).contains("mixvote_awaited 1.0")) {
+          Thread.sleep(100);
+        }
+
+        assertThat(fetchMetrics(local, admin))
+            .noneMatch(
+                line ->
+                    line.startsWith("mixvote_log_entries")
+                        || line.startsWith("mixvote_on_schedule"));
+      }
     }
   }
 
@@ -273,6 +339,32 @@ class NodeHealthTest {
             status -> !Readiness.listProblems(status).contains("too few replicas for voting"));
         assertThat(probe.get()).isEqualTo("none");
       }
+    }
+  }
+
+  private static TrusteeBoard withholdViews(TrusteeBoard board) {
+    return (TrusteeBoard)
+        Proxy.newProxyInstance(
+            TrusteeBoard.class.getClassLoader(),
+            new Class<?>[] {TrusteeBoard.class},
+            (_, method, arguments) ->
+                method.getName().equals("awaitView")
+                    ? new ViewFeed().awaitView(0)
+                    : method.invoke(board, arguments));
+  }
+
+  private static void replaceLink(Path link, Path target) throws IOException {
+    Files.move(
+        Files.createSymbolicLink(link.resolveSibling("link"), target),
+        link,
+        StandardCopyOption.ATOMIC_MOVE);
+  }
+
+  private static List<String> fetchMetrics(LocalElection local, Address admin) {
+    try (HttpEndpoint endpoint =
+        HttpEndpoint.open(local.getVertx(), URI.create("http://" + admin))) {
+      byte[] body = endpoint.get("/metrics", 1 << 20, LocalElection.TIMEOUT).join().getBody();
+      return new String(body, StandardCharsets.UTF_8).lines().toList();
     }
   }
 

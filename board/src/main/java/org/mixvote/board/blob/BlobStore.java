@@ -20,6 +20,7 @@ import java.util.stream.Stream;
 import org.mixvote.common.DurableFiles;
 import org.mixvote.common.Hash;
 import org.mixvote.common.VerificationException;
+import org.mixvote.common.WriteMonitor;
 import org.mixvote.tlog.blob.Blob;
 import org.mixvote.tlog.blob.BlobDescriptor;
 import org.mixvote.tlog.blob.BlobReference;
@@ -37,6 +38,7 @@ public final class BlobStore {
   private static final Logger LOGGER = LoggerFactory.getLogger(BlobStore.class);
 
   private final Path directory;
+  private final WriteMonitor writes = new WriteMonitor(System::nanoTime);
 
   /** The files whose latest read failed. */
   private final Set<Path> faultyFiles = ConcurrentHashMap.newKeySet();
@@ -88,6 +90,11 @@ public final class BlobStore {
               .formatted(chunkIndex, descriptor.getId()));
     }
     writeFile(descriptor, getChunkFile(descriptor, chunkIndex), chunk);
+  }
+
+  /** Returns the monitor of the writes to this store's volume. */
+  public WriteMonitor getWriteMonitor() {
+    return writes;
   }
 
   public Optional<BlobDescriptor> findDescriptor(Hash blobId) throws IOException {
@@ -187,6 +194,10 @@ public final class BlobStore {
   }
 
   private void writeFile(BlobDescriptor descriptor, Path file, byte[] bytes) throws IOException {
+    writes.runWrite(() -> replaceFile(descriptor, file, bytes));
+  }
+
+  private void replaceFile(BlobDescriptor descriptor, Path file, byte[] bytes) throws IOException {
     DurableFiles.createDirectories(getBlobDirectory(descriptor.getId()));
     // A rename replaces anything but a directory.
     if (Files.isDirectory(file, LinkOption.NOFOLLOW_LINKS)) {

@@ -5,14 +5,17 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.stream.Stream;
 import org.mixvote.common.Hash;
+import org.mixvote.common.WriteMonitor;
 import org.mixvote.tlog.key.VerifyingKey;
 
 /** Counts the distinct blobs of each uploader, as one empty file a blob, across restarts. */
 public final class UploadQuota {
   private final Path directory;
+  private final WriteMonitor writes;
 
-  public UploadQuota(Path directory) {
+  public UploadQuota(Path directory, WriteMonitor writes) {
     this.directory = directory;
+    this.writes = writes;
   }
 
   /**
@@ -22,7 +25,10 @@ public final class UploadQuota {
    */
   public synchronized boolean reserveBlob(VerifyingKey uploader, Hash blobId, int maximumBlobCount)
       throws IOException {
-    Path uploaderDirectory = Files.createDirectories(directory.resolve(uploader.toHex()));
+    Path uploaderDirectory = directory.resolve(uploader.toHex());
+    if (!Files.isDirectory(uploaderDirectory)) {
+      writes.runWrite(() -> Files.createDirectories(uploaderDirectory));
+    }
     Path marker = uploaderDirectory.resolve(blobId.toHex());
     if (Files.exists(marker)) {
       return true;
@@ -33,7 +39,7 @@ public final class UploadQuota {
       }
     }
     // No fsync: a power loss can at most refund the newest reservations.
-    Files.createFile(marker);
+    writes.runWrite(() -> Files.createFile(marker));
     return true;
   }
 }

@@ -11,6 +11,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.mixvote.board.testing.TestDisks;
 import org.mixvote.common.Hash;
+import org.mixvote.common.WriteMonitor;
 import org.mixvote.tlog.blob.BlobDescriptor;
 import org.mixvote.tlog.blob.MemoryBlob;
 import org.mixvote.tlog.key.SigningKey;
@@ -132,8 +133,10 @@ class BlobStoreTest {
   @Test
   void quotaIsPerUploaderAndSurvivesARestart() throws IOException {
     VerifyingKey uploader = SigningKey.generate().getVerifyingKey();
-    assertThat(new UploadQuota(directory).reserveBlob(uploader, descriptor.getId(), 1)).isTrue();
-    UploadQuota quota = new UploadQuota(directory);
+    WriteMonitor writes = new WriteMonitor(System::nanoTime);
+    assertThat(new UploadQuota(directory, writes).reserveBlob(uploader, descriptor.getId(), 1))
+        .isTrue();
+    UploadQuota quota = new UploadQuota(directory, writes);
     assertThat(quota.reserveBlob(uploader, descriptor.getId(), 1)).isTrue();
     assertThat(quota.reserveBlob(uploader, Hash.compute(), 1)).isFalse();
     assertThat(quota.reserveBlob(SigningKey.generate().getVerifyingKey(), Hash.compute(), 1))

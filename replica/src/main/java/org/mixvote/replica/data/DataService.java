@@ -4,6 +4,7 @@ import io.vertx.core.Vertx;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
@@ -88,7 +89,7 @@ public final class DataService implements ReplicaBlobs, AutoCloseable {
       throws IOException {
     BlobStore store = BlobStore.open(directory);
     store.writeBlob(roll.toBlob());
-    UploadQuota quota = new UploadQuota(directory.resolve("uploaders"));
+    UploadQuota quota = new UploadQuota(directory.resolve("uploaders"), store.getWriteMonitor());
     BlobUploadRoutes uploadRoutes =
         new BlobUploadRoutes(manifest, key.getSigningKey(), state.snapshots(), store, quota);
     return new DataService(
@@ -129,6 +130,10 @@ public final class DataService implements ReplicaBlobs, AutoCloseable {
   /** Tells whether the {@link BlobCatchUp} is incomplete, or a logged blob cannot be copied. */
   public boolean lacksBlobs() {
     return catchUp.lacksBlobs() || replicator.hasFailedBlobs();
+  }
+
+  public Optional<IOException> findWriteFailure() {
+    return store.getWriteMonitor().findFailure();
   }
 
   public BlobRelay getRelay() {

@@ -75,7 +75,7 @@ class HealthReporterTest {
             0,
             false,
             List.of(createVotingPeer(1), createVotingPeer(2), createVotingPeer(3)));
-    NodeReport report = new NodeReport("1", true, false, null, 0, false, null);
+    NodeReport report = new NodeReport("1", true, false, null, 0, false, false, null);
     PeerProbe.Result result =
         new PeerProbe.Result(
             State.READY, Optional.of(report), OptionalLong.empty(), Optional.empty());

@@ -1,5 +1,8 @@
 package org.mixvote.trustee.node;
 
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.List;
 import java.util.Optional;
 import org.mixvote.election.participant.TrusteeId;
 import org.mixvote.transport.http.Router;
@@ -33,6 +36,16 @@ public interface AdminExtension {
    */
   default boolean lacksBlobs() {
     return false;
+  }
+
+  /** Returns the subdirectories of the data directory that may link to other volumes. */
+  default List<Path> listSeparateDirectories() {
+    return List.of();
+  }
+
+  /** Returns the failure of the latest write outside the trustee's directory. */
+  default Optional<IOException> findWriteFailure() {
+    return Optional.empty();
   }
 
   /** Returns the measured or configured rate of the slower direction of a mixer's link. */

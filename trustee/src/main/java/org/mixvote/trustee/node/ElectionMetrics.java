@@ -5,6 +5,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Optional;
 import java.util.function.Predicate;
+import org.mixvote.election.manifest.Manifest;
 import org.mixvote.election.participant.TrusteeId;
 import org.mixvote.election.state.ElectionSnapshot;
 import org.mixvote.election.state.Phase;
@@ -42,12 +43,8 @@ final class ElectionMetrics {
     metrics.addCounter(
         "ballots", "Logged ballots, including replaced ones.", snapshot.turnout().ballotCount());
 
-    // A mixer that reports metrics is running.
-    Waiting waiting = Waiting.describeWait(snapshot, canExtendWait.or(self::equals));
-    metrics.addFlag(
-        "awaited",
-        "Whether the election waits for this trustee.",
-        waiting.trustees().contains(self));
+    Waiting waiting = describeWait(snapshot, self, canExtendWait);
+    addAwaited(waiting.trustees().contains(self), metrics);
     metrics.addFlag(
         "on_schedule",
         "Whether this trustee is within the time for its shuffle or verdict, or keeps up with its committee's decryption.",
@@ -58,7 +55,32 @@ final class ElectionMetrics {
     collectCascadeMetrics(snapshot, metrics);
   }
 
-  static void addSchedule(long openingTimeMs, long closingTimeMs, MetricSet metrics) {
+  /** Adds what a trustee without a checkpoint knows from its manifest and the replicas' reports. */
+  static void collectInitialMetrics(Manifest manifest, boolean isOverdue, MetricSet metrics) {
+    addSchedule(
+        manifest.getOpeningTime().toInstant().toEpochMilli(),
+        manifest.getClosingTime().toInstant().toEpochMilli(),
+        metrics);
+    addAwaited(isOverdue, metrics);
+  }
+
+  /** Tells whether the election waits for {@code trustee}, which runs and is not on schedule. */
+  static boolean isOverdue(
+      ElectionSnapshot snapshot, TrusteeId trustee, Predicate<TrusteeId> canExtendWait) {
+    return describeWait(snapshot, trustee, canExtendWait).trustees().contains(trustee)
+        && !isOnSchedule(snapshot, trustee);
+  }
+
+  private static Waiting describeWait(
+      ElectionSnapshot snapshot, TrusteeId runningTrustee, Predicate<TrusteeId> canExtendWait) {
+    return Waiting.describeWait(snapshot, canExtendWait.or(runningTrustee::equals));
+  }
+
+  private static void addAwaited(boolean isAwaited, MetricSet metrics) {
+    metrics.addFlag("awaited", "Whether the election waits for this trustee.", isAwaited);
+  }
+
+  private static void addSchedule(long openingTimeMs, long closingTimeMs, MetricSet metrics) {
     metrics.addTime("opening", "The scheduled opening of the polls.", openingTimeMs);
     metrics.addTime("closing", "The scheduled close of the polls.", closingTimeMs);
   }

@@ -1,7 +1,5 @@
 package org.mixvote.trustee.node;
 
-import java.io.IOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.HashMap;
 import java.util.Locale;
@@ -25,7 +23,7 @@ record NodeMetrics(
     Path dataDirectory,
     AddressSource addresses,
     AdminExtension extension) {
-  MetricSet collectMetrics() throws IOException {
+  MetricSet collectMetrics() {
     TrusteeStatus status = trustee.getStatus();
     MetricSet metrics = new MetricSet();
     metrics.addFlag(
@@ -68,8 +66,8 @@ record NodeMetrics(
         trustee.getDutyFailureCount());
     metrics.addGauge(
         "disk_free_bytes",
-        "Usable space in the data directory.",
-        Files.getFileStore(dataDirectory).getUsableSpace());
+        "Usable space on the fullest volume of the data directory.",
+        measureFreeByteCount());
 
     metrics.addGauge("release", "Always 1.", 1, "release", Release.VERSION);
     TrusteeId self = new TrusteeId(status.role(), status.index());
@@ -79,13 +77,20 @@ record NodeMetrics(
             snapshot ->
                 ElectionMetrics.collectMetrics(snapshot, self, extension::canExtendWait, metrics),
             () ->
-                ElectionMetrics.addSchedule(
-                    manifest.getOpeningTime().toInstant().toEpochMilli(),
-                    manifest.getClosingTime().toInstant().toEpochMilli(),
-                    metrics));
+                ElectionMetrics.collectInitialMetrics(
+                    manifest, monitor.isReportedOverdue(), metrics));
     addPeerMetrics(self, metrics);
     extension.collectMetrics(metrics);
     return metrics;
+  }
+
+  /** A directory that has vanished counts as full, so that the other metrics stay available. */
+  private long measureFreeByteCount() {
+    long byteCount = dataDirectory.toFile().getUsableSpace();
+    for (Path directory : extension.listSeparateDirectories()) {
+      byteCount = Math.min(byteCount, directory.toFile().getUsableSpace());
+    }
+    return byteCount;
   }
 
   private void addPeerMetrics(TrusteeId self, MetricSet metrics) {

@@ -12,7 +12,9 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.Function;
 import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 import org.mixvote.client.status.Readiness;
 import org.mixvote.common.DuplicateKeyDetector;
 import org.mixvote.common.Hash;
@@ -104,17 +106,11 @@ public final class NodeMonitor implements AutoCloseable {
    * node it takes the word of f + 1 replicas.
    */
   public Set<TrusteeId> findDuplicatedTrustees() {
-    long witnessCount =
-        peers.copyObservations().entrySet().stream()
-            .filter(entry -> !entry.getKey().isMixer())
-            .flatMap(entry -> entry.getValue().result().report().stream())
-            .filter(report -> Objects.equals(report.requesterRunsTwice(), true))
-            .count();
     return manifest.getTrustees().stream()
         .filter(
             node ->
                 node.equals(self)
-                    ? witnessCount >= manifest.getLogIdentity().getWeakQuorumSize()
+                    ? isConfirmedByReplicas(NodeReport::requesterRunsTwice)
                     : getDetector(node).hasDuplicateKey(clock.millis()))
         .collect(Collectors.toSet());
   }
@@ -122,6 +118,11 @@ public final class NodeMonitor implements AutoCloseable {
   @Override
   public void close() {
     peers.close();
+  }
+
+  /** Tells whether f + 1 replicas report that the election is waiting for this node too long. */
+  boolean isReportedOverdue() {
+    return isConfirmedByReplicas(NodeReport::requesterOverdue);
   }
 
   /** Returns the alarm, which the node does not recover from by itself. */
@@ -141,6 +142,15 @@ public final class NodeMonitor implements AutoCloseable {
                 findTickProblem(/* isFuture= */ true).filter(_ -> !extension.isServingFinalLog()));
   }
 
+  private boolean isConfirmedByReplicas(Function<NodeReport, @Nullable Boolean> flag) {
+    return peers.copyObservations().entrySet().stream()
+            .filter(entry -> !entry.getKey().isMixer())
+            .flatMap(entry -> entry.getValue().result().report().stream())
+            .filter(report -> Objects.equals(flag.apply(report), true))
+            .count()
+        >= manifest.getLogIdentity().getWeakQuorumSize();
+  }
+
   private Optional<String> findServiceProblem() {
     return extension.isServingFinalLog()
         ? findHealthProblem().or(extension::findFinalLogProblem)
@@ -151,13 +161,21 @@ public final class NodeMonitor implements AutoCloseable {
   }
 
   private Response answerProbe(Request request) {
-    DuplicateKeyDetector detector = getDetector(TrusteeRequests.identifySender(manifest, request));
+    TrusteeId requester = TrusteeRequests.identifySender(manifest, request);
+    DuplicateKeyDetector detector = getDetector(requester);
     long lastReplyMs = request.getLongQueryParameter(NodeReport.LAST_REPLY_PARAMETER, 0);
     request
         .getQueryParameter(NodeReport.START_NONCE_PARAMETER)
         .ifPresent(
             nonce -> detector.recordRequest(Hash.fromHex(nonce), lastReplyMs, clock.millis()));
-    NodeReport report = buildReport(detector.hasDuplicateKey(clock.millis()));
+    boolean isOverdue =
+        trustee
+            .flatMap(Trustee::findNewestSnapshot)
+            .filter(
+                snapshot ->
+                    ElectionMetrics.isOverdue(snapshot, requester, extension::canExtendWait))
+            .isPresent();
+    NodeReport report = buildReport(detector.hasDuplicateKey(clock.millis()), isOverdue);
     recordOwnReport(report);
     return Response.ofJson(Json.encode(report));
   }
@@ -167,10 +185,10 @@ public final class NodeMonitor implements AutoCloseable {
   }
 
   private Observation observeSelf() {
-    return recordOwnReport(buildReport(false));
+    return recordOwnReport(buildReport(false, false));
   }
 
-  private NodeReport buildReport(boolean requesterRunsTwice) {
+  private NodeReport buildReport(boolean requesterRunsTwice, boolean isRequesterOverdue) {
     String alarm =
         findAlarm()
             .map(
@@ -186,6 +204,7 @@ public final class NodeMonitor implements AutoCloseable {
         alarm,
         clock.millis(),
         requesterRunsTwice,
+        isRequesterOverdue,
         extension.findLinkRateMbps().orElse(null));
   }
 
@@ -205,6 +224,7 @@ public final class NodeMonitor implements AutoCloseable {
   private Optional<String> findDiskProblem() {
     return trustee
         .flatMap(Trustee::findWriteFailure)
+        .or(extension::findWriteFailure)
         .map(failure -> "the node cannot write to its data directory: " + failure.getMessage());
   }
 

@@ -12,6 +12,7 @@ import org.mixvote.common.MalformedDataException;
  * @param alarm the name of the check that has stopped its trustee
  * @param timeMs the time of its own clock
  * @param requesterRunsTwice whether two processes with the requester's key have probed this node
+ * @param requesterOverdue whether the election waits for the requester, which is behind schedule
  * @param linkRateMbps see {@link AdminExtension#findLinkRateMbps}
  */
 public record NodeReport(
@@ -21,6 +22,7 @@ public record NodeReport(
     @Nullable String alarm,
     long timeMs,
     @Nullable Boolean requesterRunsTwice,
+    @Nullable Boolean requesterOverdue,
     @Nullable Integer linkRateMbps) {
   static final String PATH = "/health";
   static final String START_NONCE_PARAMETER = "start_nonce";

@@ -15,6 +15,7 @@ import org.mixvote.common.DurableFiles;
 import org.mixvote.common.Hash;
 import org.mixvote.common.MalformedDataException;
 import org.mixvote.common.VerificationException;
+import org.mixvote.common.WriteMonitor;
 import org.mixvote.election.participant.TrusteeId;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;

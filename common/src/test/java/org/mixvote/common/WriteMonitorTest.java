@@ -1,4 +1,4 @@
-package org.mixvote.trustee.storage;
+package org.mixvote.common;
 
 import static org.assertj.core.api.Assertions.assertThat;
 

@@ -1,4 +1,4 @@
-package org.mixvote.trustee.storage;
+package org.mixvote.common;
 
 import java.io.IOException;
 import java.time.Duration;
@@ -8,11 +8,11 @@ import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.function.LongSupplier;
 
 /** Detects that the latest write has failed, or that one does not return. Thread-safe. */
-final class WriteMonitor {
+public final class WriteMonitor {
   static final Duration TIMEOUT = Duration.ofSeconds(30);
 
   @FunctionalInterface
-  interface Write {
+  public interface Write {
     void run() throws IOException;
   }
 
@@ -20,11 +20,11 @@ final class WriteMonitor {
   private final Queue<Long> pendingStartNanos = new ConcurrentLinkedQueue<>();
   private volatile Optional<IOException> lastFailure = Optional.empty();
 
-  WriteMonitor(LongSupplier nanoClock) {
+  public WriteMonitor(LongSupplier nanoClock) {
     this.nanoClock = nanoClock;
   }
 
-  void runWrite(Write write) throws IOException {
+  public void runWrite(Write write) throws IOException {
     Long startNanos = nanoClock.getAsLong();
     pendingStartNanos.add(startNanos);
     try {
@@ -38,7 +38,7 @@ final class WriteMonitor {
     }
   }
 
-  Optional<IOException> findFailure() {
+  public Optional<IOException> findFailure() {
     return Optional.ofNullable(pendingStartNanos.peek())
         .filter(startNanos -> nanoClock.getAsLong() - startNanos > TIMEOUT.toNanos())
         .map(_ -> new IOException("a write has not returned for " + TIMEOUT.toSeconds() + " s"))
