@@ -3,7 +3,6 @@ package org.mixvote.node.backup;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.nio.file.FileAlreadyExistsException;
-import java.nio.file.FileStore;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
@@ -124,9 +123,8 @@ public final class BackupWriter {
 
   /** The permission also counts for root, which could write without it. */
   private static boolean canHoldSnapshot(Path directory) throws IOException {
-    FileStore store = Files.getFileStore(directory);
-    return !store.isReadOnly()
-        && store.getUsableSpace() >= MINIMUM_FREE_BYTE_COUNT
+    return Files.isWritable(directory)
+        && Files.getFileStore(directory).getUsableSpace() >= MINIMUM_FREE_BYTE_COUNT
         && Files.getPosixFilePermissions(directory).contains(PosixFilePermission.OWNER_WRITE);
   }
 
