@@ -13,5 +13,5 @@ Each block ends with a Merkle root, which replaces both a checksum and fsync. Th
 replayed prefix, so the disk is trusted only for the fact that these entries were verified. A valid shuffle leaves an empty file, named by the
 hash of its statement and proofs. A deferred or invalid one leaves none, and a marker counts only if the board accepted the shuffle.
 
-The restart has not been timed at the target. It still downloads the roll, and derives the commitment's opening and the factors, which are secret
+[Summaries](log-summaries.md) have since replaced the entries, and the roll is kept too. A restart still derives the commitment's opening and the factors, which are secret
 and therefore never stored.

@@ -3,9 +3,11 @@ package org.mixvote.board.storage;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayDeque;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import org.mixvote.common.Directories;
@@ -20,6 +22,8 @@ import org.mixvote.tlog.merkle.MerkleProofs;
 
 /** A replica's {@link VerifiedLogCache}, with one batch for each applied block. */
 final class BlockCache {
+  private static final int MAXIMUM_UNINDEXED_SEGMENT_COUNT = 2;
+
   private final Path directory;
   private final Hash logId;
   private VerifiedLogCache cache;
@@ -40,6 +44,7 @@ final class BlockCache {
     cache = new VerifiedLogCache(directory, logId);
     replayedBlockCount = 0;
     replayedSize = 0;
+    Queue<CompletableFuture<Void>> indexings = new ArrayDeque<>();
     cache.replaySegments(
         segment -> {
           long endHeight = replayedBlockCount + segment.batches().size();
@@ -49,15 +54,18 @@ final class BlockCache {
             return false;
           }
           long firstIndex = replayedSize;
-          CompletableFuture<Void> indexing =
+          indexings.add(
               CompletableFuture.runAsync(
-                  () -> log.indexLeaves(firstIndex, listLeafHashes(segment)));
+                  () -> log.indexLeaves(firstIndex, listLeafHashes(segment))));
           consumer.accept(segment);
-          indexing.join();
+          if (indexings.size() > MAXIMUM_UNINDEXED_SEGMENT_COUNT) {
+            indexings.remove().join();
+          }
           replayedBlockCount = endHeight;
           replayedSize = end.getSize();
           return true;
         });
+    indexings.forEach(CompletableFuture::join);
   }
 
   void appendBlock(List<EntrySummary> entries, MerkleFrontier end) {

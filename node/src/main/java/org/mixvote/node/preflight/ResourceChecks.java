@@ -18,11 +18,11 @@ import org.mixvote.transport.admission.DescriptorBudget;
 record ResourceChecks(Role role, int rollSize, int trusteeCount, ShuffleScheme scheme) {
   private static final long GIBIBYTE = 1L << 30;
 
-  /** The roll, a ballot and a revote, with their indexes. */
+  /** The roll, a ballot and a revote, with their indexes and summaries. */
   private static final long LOG_BYTES_PER_VOTER = 1000;
 
-  /** A ballot and a revote. */
-  private static final long CACHED_LOG_BYTES_PER_VOTER = 540;
+  /** The roll, and the summaries of a ballot and a revote. */
+  private static final long CACHED_LOG_BYTES_PER_VOTER = 250;
 
   private static final long CACHED_POINT_BYTE_COUNT = 64;
 

@@ -91,7 +91,7 @@ class PreflightChecksTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"MIXER, 87.3 GiB", "REPLICA, 409.3 GiB"})
+  @CsvSource({"MIXER, 69.1 GiB", "REPLICA, 409.3 GiB"})
   void diskEstimateDoesNotOverflowForTheLargestRoll(Role role, String expectedSize) {
     ResourceChecks checks = new ResourceChecks(role, 1 << 26, 47, new ShuffleScheme.BayerGroth(1));
 

@@ -63,7 +63,7 @@ public final class CascadeInput implements RecordSource {
   @Override
   public byte[] readRecords(int firstIndex, int count) {
     Objects.checkFromIndexSize(firstIndex, count, getRecordCount());
-    byte[] bytes = new byte[count * Point.BYTE_COUNT];
+    byte[] bytes = new byte[Math.multiplyExact(count, Point.BYTE_COUNT)];
     int firstPointCount = Math.clamp(ballotCount - firstIndex, 0, count);
     copyPoints(0, firstIndex, firstPointCount, bytes, 0);
     copyPoints(
