@@ -74,10 +74,6 @@ public final class ByteWriter {
     return this;
   }
 
-  public int getByteCount() {
-    return length;
-  }
-
   public byte[] toBytes() {
     return Arrays.copyOf(buffer, length);
   }

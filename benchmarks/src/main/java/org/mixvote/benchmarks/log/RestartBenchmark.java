@@ -11,6 +11,7 @@ import java.time.Instant;
 import java.time.ZoneOffset;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Locale;
 import org.mixvote.board.Board;
 import org.mixvote.board.BoardOptions;
 import org.mixvote.board.message.Block;
@@ -92,6 +93,7 @@ public final class RestartBenchmark {
         }
         Arrays.sort(durations, 0, blockCount);
         System.out.printf(
+            Locale.ROOT,
             "%,d voters; a block: median %.2f ms, p99 %.2f ms, maximum %.1f ms%n",
             log.getVoterCount(),
             durations[blockCount / 2] / 1e6,
@@ -172,12 +174,13 @@ public final class RestartBenchmark {
 
   private static void printUptime(String event) {
     System.out.printf(
-        "%.1f s: %s%n", ManagementFactory.getRuntimeMXBean().getUptime() / 1e3, event);
+        Locale.ROOT, "%.1f s: %s%n", ManagementFactory.getRuntimeMXBean().getUptime() / 1e3, event);
   }
 
   private static void printLiveHeap() {
     ManagementFactory.getMemoryMXBean().gc();
     System.out.printf(
+        Locale.ROOT,
         "live heap: %,d bytes%n",
         ManagementFactory.getMemoryMXBean().getHeapMemoryUsage().getUsed());
   }

@@ -38,11 +38,13 @@ import org.mixvote.math.Point;
 import org.mixvote.math.Scalar;
 import org.mixvote.tlog.ReplicaSignature;
 import org.mixvote.tlog.blob.MemoryBlob;
+import org.mixvote.tlog.cache.EntrySummary;
 import org.mixvote.tlog.checkpoint.CertifiedCheckpoint;
 import org.mixvote.tlog.checkpoint.Checkpoint;
 import org.mixvote.tlog.checkpoint.Receipt;
 import org.mixvote.tlog.entry.Tick;
 import org.mixvote.tlog.key.Signature;
+import org.mixvote.tlog.merkle.MerkleFrontier;
 
 /** Builds valid values of the formats' types from the components of their records. */
 final class Samples {
@@ -76,6 +78,8 @@ final class Samples {
           new Address("127.0.0.1", 1),
           URI.create("http://127.0.0.1:1"),
           BLOCK,
+          MerkleFrontier.load((_, _) -> HASH, 5),
+          EntrySummary.of(HASH, ENTRY),
           ELECTION.createVerifiableShare(TrusteeId.ofMixer(0), 0).share(),
           new VoteStatement(VotePhase.ROUND_CHANGE, 1, 2, BLOCK.getHash(), 1),
           RollPart.create(HASH, 0, 2, _ -> CODE, ProgressListener.NONE).getHeader(),

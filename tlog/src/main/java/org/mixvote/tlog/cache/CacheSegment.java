@@ -19,13 +19,12 @@ public record CacheSegment(Hash startRoot, LogPosition end, List<List<EntrySumma
         reader.readList(Integer.MAX_VALUE, CacheSegment::decodeBatch));
   }
 
-  /** Encodes all but the batches, each of which must follow from {@link #encodeBatch}. */
-  static void encodeHeader(ByteWriter writer, Hash startRoot, LogPosition end, int batchCount) {
+  void encode(ByteWriter writer) {
     end.encode(writer.writeHash(startRoot));
-    writer.writeUint32(batchCount);
+    writer.writeList(batches, CacheSegment::encodeBatch);
   }
 
-  static void encodeBatch(ByteWriter writer, List<EntrySummary> batch) {
+  private static void encodeBatch(ByteWriter writer, List<EntrySummary> batch) {
     ByteWriter summaries = new ByteWriter();
     batch.forEach(summary -> summary.encode(summaries));
     writer.writeSizedBytes(summaries.toBytes());
@@ -35,7 +34,7 @@ public record CacheSegment(Hash startRoot, LogPosition end, List<List<EntrySumma
     byte[] bytes = reader.readSizedBytes(Integer.MAX_VALUE);
     List<EntrySummary> batch = new ArrayList<>();
     for (int offset = 0; offset < bytes.length; offset = batch.getLast().getEndOffset()) {
-      batch.add(new EntrySummary(bytes, offset));
+      batch.add(EntrySummary.wrapEncoding(bytes, offset));
     }
     return batch;
   }

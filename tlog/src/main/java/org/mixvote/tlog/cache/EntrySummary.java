@@ -4,6 +4,7 @@ import java.nio.ByteBuffer;
 import java.util.Arrays;
 import org.mixvote.common.ByteWriter;
 import org.mixvote.common.Hash;
+import org.mixvote.common.MalformedDataException;
 
 /**
  * What a replay needs of a verified entry: its leaf hash and a body. The body is the entry, or a
@@ -20,6 +21,14 @@ public record EntrySummary(byte[] array, int hashOffset) {
     return new EntrySummary(
         new ByteWriter().writeHash(leafHash).writeUint16(body.length).writeBytes(body).toBytes(),
         0);
+  }
+
+  static EntrySummary wrapEncoding(byte[] array, int hashOffset) {
+    EntrySummary summary = new EntrySummary(array, hashOffset);
+    if (summary.getBodyOffset() >= array.length || summary.getEndOffset() > array.length) {
+      throw new MalformedDataException("the summary at offset " + hashOffset + " is truncated");
+    }
+    return summary;
   }
 
   public Hash getLeafHash() {

@@ -5,6 +5,7 @@ import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
@@ -38,8 +39,8 @@ public final class VerifiedLogCache {
 
   private final Path directory;
   private final Hash logId;
-  private ByteWriter bufferedBatches = new ByteWriter();
-  private int bufferedBatchCount;
+  private final List<List<EntrySummary>> bufferedBatches = new ArrayList<>();
+  private long bufferedByteCount;
   private Hash storedRoot = MerkleHash.EMPTY_ROOT;
   private int segmentCount;
   private boolean hasWriteFailed;
@@ -89,9 +90,10 @@ public final class VerifiedLogCache {
   /** Adds the next verified entries, which end at {@code end}. */
   public void appendEntries(List<EntrySummary> entries, LogPosition end) {
     if (!hasWriteFailed && !entries.isEmpty()) {
-      CacheSegment.encodeBatch(bufferedBatches, entries);
-      bufferedBatchCount++;
-      if (bufferedBatches.getByteCount() >= SEGMENT_BYTE_COUNT) {
+      bufferedBatches.add(entries);
+      bufferedByteCount +=
+          entries.stream().mapToLong(entry -> entry.getEndOffset() - entry.hashOffset()).sum();
+      if (bufferedByteCount >= SEGMENT_BYTE_COUNT) {
         flushEntries(end);
       }
     }
@@ -99,15 +101,15 @@ public final class VerifiedLogCache {
 
   /** Writes the appended entries, which end at {@code end}. A failure only slows the next start. */
   public void flushEntries(LogPosition end) {
-    if (bufferedBatchCount == 0) {
+    if (bufferedBatches.isEmpty()) {
       return;
     }
     ByteWriter writer = new ByteWriter().writeUint8(FORMAT_VERSION).writeHash(logId);
-    CacheSegment.encodeHeader(writer, storedRoot, end, bufferedBatchCount);
-    byte[] bytes = writer.writeBytes(bufferedBatches.toBytes()).writeUint32(0).toBytes();
+    new CacheSegment(storedRoot, end, bufferedBatches).encode(writer);
+    byte[] bytes = writer.writeUint32(0).toBytes();
     ByteBuffer.wrap(bytes).putInt(bytes.length - Integer.BYTES, computeChecksum(bytes));
-    bufferedBatches = new ByteWriter();
-    bufferedBatchCount = 0;
+    bufferedBatches.clear();
+    bufferedByteCount = 0;
     try {
       Files.createDirectories(directory);
       Files.write(getFile(segmentCount), bytes);
