@@ -39,3 +39,21 @@ A first attempt measured nothing: the benchmark had been broken since announceme
 ## Ten slow mixers
 
 Two more clusters of 48 had only AVX2. The first was given back, and the second was used.
+`a60e73a1` ran once, with 10% revotes. **Close-to-tally was 461 s, all 40 mixers shuffled, and the tally was exact.** The goal of 360 s is missed on these machines, whose CPU time alone is 298 s.
+An `audit --follow` on the driver verified the election 16 s after the result. The cluster was given back before the driver had reported on the receipts.
+
+| Phase | Seconds | What bounds it |
+| --- | --- | --- |
+| 30 fast mixers | 274, or 8.7 a step | Cores: 5.3 s from the first byte to the next output, 10 s for the proof and 1.7 s for its transfer make two steps |
+| 10 slow mixers | 148, or 14.8 a step; they took 23 to 34 before | Their links, which need 10.8 s. Receiving the first input took 10 s more |
+| The last verdicts | 6 | |
+| Decryption | 33 | Cores, 72% busy |
+
+| Phase, in seconds from the close | Half | 90% | Last |
+| --- | --- | --- | --- |
+| Input decoded | 4.1 | 4.7 | 6.9 |
+| All shuffles verified, 37 fast trustees | 428.2 | 429.2 | 429.9 |
+| Slices combined | 455.9 | 459.7 | 460.5 |
+
+In the cascade, the median mixer computed for 61% of its cores' time, spent 8% in the kernel and tunnel, and idled for 30%. Mixers had at most 4.8 GiB resident, and replicas 5.6. The slow mixers had verified
+6 to 8 shuffles at the seal, and decryption did without them. The forecast was 30% too late until they began. With the 5.8 s a step and 10 s of decryption that family 26 had without faults, the count would take about 340 s (calculated).

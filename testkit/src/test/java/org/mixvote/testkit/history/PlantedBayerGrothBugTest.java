@@ -47,8 +47,13 @@ class PlantedBayerGrothBugTest {
 
     JsonNode report = bugs.runScenario(PlantedBugs.SECOND_INPUT_FAULTS);
 
+    // If its pause has ended, mixer 1 also shuffles the list that mixer 0 sends before it is
+    // killed.
     assertThat(report.required("promise_violations").findValuesAsText("check"))
-        .containsExactly("factors_reused");
+        .containsOnly("factors_reused");
+    assertThat(report.required("promise_violations").findValuesAsText("message"))
+        .doesNotHaveDuplicates()
+        .anyMatch(message -> message.startsWith("mixer-0: "));
     assertThat(report.required("audit_verified").asBoolean()).isTrue();
   }
 }
