@@ -10,6 +10,8 @@ import org.mixvote.crypto.bayergroth.StepProver;
 import org.mixvote.crypto.bayergroth.StepStatement;
 import org.mixvote.crypto.bayergroth.VerificationRun;
 import org.mixvote.crypto.elgamal.CiphertextList;
+import org.mixvote.crypto.elgamal.ListHandle;
+import org.mixvote.crypto.elgamal.SegmentedList;
 import org.mixvote.crypto.records.RecordSource;
 import org.mixvote.crypto.secret.SecretSeed;
 import org.mixvote.election.verification.BlobRecords;
@@ -28,7 +30,7 @@ final class BayerGrothStep {
   }
 
   /** Returns the verified output. The input was decoded as the previous step's output. */
-  CiphertextList mixBallots(CiphertextList input) {
+  ListHandle mixBallots(CiphertextList input) {
     Hash inputId = BlobRecords.toBlob(input.toRecords()).getReference().id();
     Publication step = publishShuffle(inputId, input);
     return timer.measureStep(
@@ -38,7 +40,7 @@ final class BayerGrothStep {
               new StepStatement(parameters, author, inputId, step.output().computeContentHash());
           DecodedProof proof =
               DecodedProof.decode(statement, step.proof().computeContentHash(), step.proof());
-          CiphertextList output = CiphertextList.decode(step.output());
+          ListHandle output = SegmentedList.decode(step.output());
           VerificationRun.startWithSecretWeights().append(proof, input).close(output);
           return output;
         });

@@ -14,6 +14,7 @@ import org.mixvote.crypto.decryption.AuthoredShare;
 import org.mixvote.crypto.decryption.ProvenShare;
 import org.mixvote.crypto.decryption.ThresholdDecryption;
 import org.mixvote.crypto.elgamal.CiphertextList;
+import org.mixvote.crypto.elgamal.ListHandle;
 import org.mixvote.crypto.secret.SecretSeed;
 import org.mixvote.crypto.verificatum.PseudoRandomGenerator;
 import org.mixvote.election.manifest.ShuffleScheme;
@@ -49,7 +50,7 @@ public final class BenchmarkRun {
     return run.timer;
   }
 
-  private CiphertextList mixBallots(ShuffleScheme scheme) {
+  private ListHandle mixBallots(ShuffleScheme scheme) {
     return switch (scheme) {
       case ShuffleScheme.TereliusWikstrom _ ->
           new TereliusWikstromStep(electionId, electionKey, ballotCount, timer)
@@ -63,7 +64,7 @@ public final class BenchmarkRun {
     };
   }
 
-  private void runDecryption(CiphertextList output) {
+  private void runDecryption(ListHandle output) {
     ThresholdDecryption decryption =
         timer.measureStep(Step.DECRYPTION_SHARE, () -> new ThresholdDecryption(output));
     ProvenShare published =
