@@ -14,7 +14,11 @@ exec_java() {
   esac
   case "$command_name" in replica | mixer | preflight | benchmark) options+=("@$project_root/scripts/node.options") ;; esac
   case "$command_name" in
-  audit | archive | export | participation) options+=("@$project_root/scripts/audit.options") ;;
+  audit | archive | export | participation)
+    options+=("@$project_root/scripts/audit.options")
+    # Returns what the compiler and the transfer threads have freed.
+    [[ "$OSTYPE" != linux* ]] || options+=(-XX:TrimNativeHeapInterval=2000)
+    ;;
   esac
   [ "$command_name" != replica ] || options+=("@$project_root/scripts/replica.options")
   # The JVM decodes arguments, file names and the terminal by the locale, which is often ASCII on a server.

@@ -27,6 +27,7 @@ import org.mixvote.election.participant.TrusteeId;
 import org.mixvote.election.state.ElectionSnapshot;
 import org.mixvote.election.state.cascade.Cascade;
 import org.mixvote.election.state.cascade.Review;
+import org.mixvote.math.Parallelism;
 import org.mixvote.tlog.blob.BlobReference;
 
 /**
@@ -37,8 +38,12 @@ public final class BatchChecker implements CascadeChecker {
   /** A proof or a list that a batch reads once. */
   public record StreamedBlob(BlobReference reference, boolean isCiphertextList) {}
 
-  /** Half of a trustee's, because segments are most of an audit's memory beside its state. */
-  private static final int SEGMENT_SIZE = 1 << 19;
+  /**
+   * Segments are most of an audit's memory beside its state. Their buffers multiply with the
+   * threads, so more than 16 threads get shorter ones.
+   */
+  private static final int SEGMENT_SIZE =
+      Math.clamp((1 << 23) / Parallelism.getThreadCount(), 1 << 17, 1 << 19);
 
   private final CascadeVerifier verifier;
   private final Set<Hash> validEntryHashes;
