@@ -103,7 +103,8 @@ class Run:
                 self.begin_phase(phase)
 
     def start_node(self, role: str) -> None:
-        self.processes[role] = start_node_process(self.hosts[role], f"-Xmx{self.limits.node_heap_gib}g")
+        java_options = f"-Xmx{self.limits.node_heap_gib}g -Xlog:gc:file=gc-%p.txt"
+        self.processes[role] = start_node_process(self.hosts[role], java_options)
 
     def start_nodes(self) -> None:
         for role in NODE_ROLES:
@@ -226,7 +227,7 @@ def main() -> None:
     parser.add_argument("--revote-percent", type=int, default=1, help="additional casts")
     parser.add_argument("--rate", type=int, default=200_000, help="casts offered a second")
     parser.add_argument("--first-port", type=int, default=7000, help="the first of 12 ports")
-    parser.add_argument("--node-heap-gib", type=int, default=36, help="the heap limit of each node")
+    parser.add_argument("--node-heap-gib", type=int, default=40, help="the heap limit of each node")
     parser.add_argument("--memory-limit-gib", type=float, default=95, help="stop above this anonymous memory")
     parser.add_argument("--disk-limit-gb", type=float, default=58, help="stop above this disk usage")
     signal.signal(signal.SIGTERM, lambda *_: sys.exit(1))
