@@ -58,6 +58,7 @@ final class Interceptor {
   volatile Predicate<TrusteeMessage> isWithheld = _ -> false;
   volatile Optional<BlobReference> announcedOutput = Optional.empty();
   volatile Optional<BlobReference> announcedReply = Optional.empty();
+  volatile Optional<Announcements> openAnnouncements = Optional.empty();
   volatile Optional<BlobRelay> relay = Optional.empty();
   volatile UnaryOperator<BlobReader> readerDecorator = UnaryOperator.identity();
 
@@ -132,6 +133,7 @@ final class Interceptor {
     public Announcements getAnnouncements(Lease lease) {
       return relay
           .map(present -> present.getAnnouncements(lease))
+          .or(() -> openAnnouncements)
           .orElseGet(
               () ->
                   Announcements.ofEndedLease(

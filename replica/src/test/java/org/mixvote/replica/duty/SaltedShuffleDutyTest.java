@@ -25,6 +25,7 @@ import org.mixvote.tlog.blob.MemoryBlob;
 import org.mixvote.tlog.blob.StoredBlob;
 import org.mixvote.trustee.Trustee;
 import org.mixvote.trustee.prover.ShuffleDraft;
+import org.mixvote.trustee.relay.Announcements;
 
 /** The duties under the Bayer-Groth proof, whose secrets derive from the input and a fresh salt. */
 class SaltedShuffleDutyTest extends TrusteeFixture {
@@ -97,6 +98,32 @@ class SaltedShuffleDutyTest extends TrusteeFixture {
     assertThat(sent.inputHash()).isEqualTo(getCascade().getInput().getHash());
     assertThat(interceptor.uploads)
         .containsOnly(sent.output().reference(), sent.reply().reference());
+  }
+
+  @Test
+  void nextHolderShufflesTheInputOfASilentHolderAndSendsItOnlyUnderItsLease() throws Exception {
+    Interceptor holder = getInterceptor(MIXERS.get(1));
+    MIXERS.forEach(mixer -> getInterceptor(mixer).isWithheld = ReadyMessage.class::isInstance);
+    holder.isWithheld = ShuffleMessage.class::isInstance;
+    interceptor.openAnnouncements = Optional.of(new Announcements());
+    startTrusteesExcept();
+    runVoting();
+    awaitShuffleMessage(holder);
+    interceptor.isWithheld = ShuffleMessage.class::isInstance;
+    waitUntil(() -> getCascade().predictNextHolder().isPresent());
+    awaitNextViews();
+    assertThat(interceptor.proofCount).hasValue(0);
+
+    board.updateLog(driver -> driver.advanceUptime(driver.getLease().durationMs() / 2));
+    waitUntil(() -> interceptor.proofCount.get() == 1);
+    awaitNextViews();
+    assertThat(interceptor.uploads).isEmpty();
+
+    board.updateLog(ElectionDriver::expireLease);
+
+    assertThat(awaitShuffleMessage(interceptor).inputHash())
+        .isEqualTo(getCascade().getInput().getHash());
+    assertThat(interceptor.proofCount).hasValue(1);
   }
 
   @ParameterizedTest

@@ -1,6 +1,7 @@
 package org.mixvote.trustee.duty;
 
 import java.io.IOException;
+import java.time.Duration;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 import org.mixvote.common.Hash;
@@ -15,10 +16,12 @@ import org.mixvote.trustee.relay.Announcements;
 
 /**
  * Starts this trustee's shuffle ahead of its lease, on what its predecessor announces or has
- * logged. A predecessor that is itself only next may announce already. Nothing leaves through this
- * duty.
+ * logged. A predecessor that is itself only next may announce already. One that is silent for a
+ * third of its turn is expected to fail. Nothing leaves through this duty.
  */
 public final class EarlyShuffleDuty implements Duty {
+  private static final Duration SILENCE_CHECK_INTERVAL = Duration.ofMillis(250);
+
   private final DutyContext context;
   private final ShufflePreparation preparation;
   private final ShuffleCache shuffleCache;
@@ -70,12 +73,30 @@ public final class EarlyShuffleDuty implements Duty {
   /** A false preview or announcement wastes one computation in a lease. */
   private void shuffleAnnouncedList(Announcements announcements, Lease lease) throws IOException {
     if (preparation.allowsEarlyRelease()) {
+      while (announcements.isSilentFor(SILENCE_CHECK_INTERVAL)) {
+        shuffleInputOfSilentHolder();
+      }
       announcements.awaitOutputHash().ifPresent(shuffleCache::startEarlyShuffle);
     }
     Optional<BlobReference> output = announcements.awaitOutput();
     output
         .flatMap(announced -> preparation.openAnnouncedList(lease, announced))
         .ifPresent(list -> startShuffle(output.orElseThrow().id(), list));
+  }
+
+  /** If the holder's lease expires, the next one has the same input. */
+  private void shuffleInputOfSilentHolder() {
+    ElectionSnapshot snapshot = context.getNewestSnapshot();
+    snapshot
+        .cascade()
+        .filter(context::isNextHolder)
+        .flatMap(Cascade::getLease)
+        .filter(
+            lease ->
+                lease.expiryUptimeMs() - snapshot.clock().uptimeMs() < lease.durationMs() * 2 / 3)
+        .map(Lease::inputHash)
+        .filter(inputHash -> !inputHash.equals(speculatedInputHash))
+        .ifPresent(inputHash -> startShuffle(inputHash, shuffleCache.openLoggedList(inputHash)));
   }
 
   private void startShuffle(Hash inputHash, ListHandle input) {

@@ -1,9 +1,11 @@
 package org.mixvote.trustee.relay;
 
 import java.io.IOException;
+import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import org.mixvote.common.Hash;
 import org.mixvote.crypto.records.RecordLayout;
 import org.mixvote.tlog.blob.BlobReference;
@@ -20,14 +22,20 @@ public final class Announcements {
   private final CompletableFuture<Optional<BlobReference>> reply = new CompletableFuture<>();
   private final CompletableFuture<Optional<Hash>> seed = new CompletableFuture<>();
 
-  Announcements() {}
-
   /** Returns the announcements of a lease that has ended after announcing only {@code blobs}. */
   public static Announcements ofEndedLease(List<BlobReference> blobs) {
     Announcements announcements = new Announcements();
     blobs.forEach(announcements::recordBlob);
     announcements.endLease();
     return announcements;
+  }
+
+  /** Tells whether {@code timeout} passes without an output's hash and without the lease's end. */
+  public boolean isSilentFor(Duration timeout) throws IOException {
+    return Futures.await(
+        outputHash
+            .thenApply(_ -> false)
+            .completeOnTimeout(true, timeout.toMillis(), TimeUnit.MILLISECONDS));
   }
 
   /** Returns the hash of the announced output or, until there is one, the previewed hash. */
