@@ -59,6 +59,11 @@ final class OverlayCredentialTable implements CredentialTable {
 
   @Override
   public void copyPoints(int[] rollIndexes, int pointIndex, byte[] target, int targetOffset) {
+    // A tick starts its block, so no ballot precedes a scheduled close in one speculation.
+    if (ballots.isEmpty()) {
+      base.copyPoints(rollIndexes, pointIndex, target, targetOffset);
+      return;
+    }
     for (int index = 0; index < rollIndexes.length; index++) {
       System.arraycopy(
           findBallot(rollIndexes[index]).orElseThrow().ciphertextBytes(),

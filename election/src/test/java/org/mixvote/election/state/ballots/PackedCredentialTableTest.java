@@ -40,6 +40,7 @@ class PackedCredentialTableTest {
     castUntil(table, 20_000);
     assertInput(table);
     CredentialTable overlay = new OverlayCredentialTable(table);
+    assertInput(overlay);
     castUntil(overlay, 20_500);
     assertInput(overlay);
   }
