@@ -117,10 +117,14 @@ public final class BoardOptions {
     return runWithManifest(Optional.empty(), action);
   }
 
+  /** Like {@link #runWithManifest}, but fetches the manifest only if it is not on this machine. */
+  public int runPreferringLocalManifest(ManifestAction action) throws IOException {
+    return runWithManifest(findLocalManifest(), action);
+  }
+
   /** Like {@link #runWithClient}, but needs no replica if the manifest is on this machine. */
   public int runWithLocalManifest(ClientAction action) throws IOException {
-    return runWithManifest(
-        findLocalManifest(), (vertx, manifest) -> runWithClient(vertx, manifest, action));
+    return runPreferringLocalManifest((vertx, manifest) -> runWithClient(vertx, manifest, action));
   }
 
   /** Returns the node's manifest, or {@code manifest.json} beside the addresses file, if pinned. */

@@ -172,7 +172,7 @@ public final class ChangeRollCommand {
       if (Files.notExists(outcomesFile)) {
         OutputFiles.prepareNewFiles(outcomesFile);
       }
-      return board.runWithManifest(this::submitChanges);
+      return board.runPreferringLocalManifest(this::submitChanges);
     }
 
     private int submitChanges(Vertx vertx, Manifest manifest) throws IOException {
