@@ -23,6 +23,9 @@ public final class WorkloadGenerator {
   private static final double BLANK_PROBABILITY = 0.03;
   private static final int VOTERS_PER_LATE_CAST = 1000;
 
+  /** After one first cast: a revote, a retry and a replay. */
+  private static final int MAXIMUM_EXTRA_ROW_COUNT = 3;
+
   private final WorkloadElection election;
   private final List<WorkloadQuestion> questions;
   private final SplittableRandom random;
@@ -75,11 +78,18 @@ public final class WorkloadGenerator {
 
   private Workload generateRows() {
     int voterCount = arrivalOrder.length;
+    int lateCastCount =
+        election.scheduledClose() ? 0 : Math.ceilDiv(voterCount, VOTERS_PER_LATE_CAST);
     for (int arrivedCount = 1; arrivedCount <= voterCount; arrivedCount++) {
       int voter = arrivalOrder[arrivedCount - 1];
       addCast(voter);
       int offset = voter * questions.size();
       System.arraycopy(latestAnswers, offset, firstAnswers, offset, questions.size());
+      // Above about 64,000,000 voters, further rows would displace the remaining first casts.
+      int requiredRowCount = builder.getRowCount() + voterCount - arrivedCount + lateCastCount;
+      if (requiredRowCount + MAXIMUM_EXTRA_ROW_COUNT > Workload.MAXIMUM_ROW_COUNT) {
+        continue;
+      }
       if (random.nextDouble() < REVOTE_PROBABILITY) {
         addRevote(chooseSkewedVoter(arrivedCount));
       }
@@ -92,8 +102,6 @@ public final class WorkloadGenerator {
     }
     int closeTimeMs = Math.toIntExact((long) timeMs + 1);
     timeMs = closeTimeMs;
-    int lateCastCount =
-        election.scheduledClose() ? 0 : Math.ceilDiv(voterCount, VOTERS_PER_LATE_CAST);
     for (int index = 0; index < lateCastCount; index++) {
       addCast(random.nextInt(voterCount));
     }
