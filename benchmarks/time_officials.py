@@ -44,13 +44,6 @@ choices = [
 ]
 """
 FIRST_PORT = int(os.environ.get("MIXVOTE_FIRST_PORT", "17000"))
-PUBLIC, NODE, CONSENSUS, MIXER_NODE = (f"127.0.0.1:{FIRST_PORT + offset}" for offset in range(4))
-ADDRESS_OPTIONS = {
-    "replica-0": f"--public-url http://{PUBLIC} --public-listener {PUBLIC} --node {NODE} --consensus {CONSENSUS}",
-    "mixer-0": f"--node {MIXER_NODE}",
-    "registrar-0": "",
-    "registrar-1": "",
-}
 FIRST_REGISTRAR = "--key registrar-0.key --data-directory data-0"
 PAGE = "--url https://vote.example.org"
 CHANGE_COUNT = 20_000
@@ -96,15 +89,32 @@ def write_translation() -> None:
         csv.writer(file).writerows([header, *([key, english, f"Ecco {english}"] for key, english, _ in rows)])
 
 
+def generate_key(name: str, first_port: int) -> None:
+    """`name` is a role and an index, as in mixer-0. A node takes up to three ports."""
+    node, consensus, public = (f"127.0.0.1:{first_port + offset}" for offset in range(3))
+    role = name.split("-")[0]
+    addresses = {
+        "replica": f"--node {node} --consensus {consensus} --public-url http://{public} --public-listener {public}",
+        "mixer": f"--node {node}",
+        "registrar": "",
+    }[role]
+    run_command(f"keygen --role {role} --name {name} --key {name}.key --identity {name}.json {addresses}")
+
+
 def set_up_election(voter_count: int) -> str:
-    for name, addresses in ADDRESS_OPTIONS.items():
-        run_command(f"keygen --role {name[:-2]} --name {name} --key {name}.key --identity {name}.json {addresses}")
+    for index, name in enumerate(["replica-0", "mixer-0", "registrar-0", "registrar-1"]):
+        generate_key(name, FIRST_PORT + 3 * index)
     write_translation()
     Path("election.toml").write_text(ELECTION.format(voter_count=voter_count))
     run_command("election preview election.toml", "election preview")
     run_command("election draft election.toml --output draft.json", "election draft")
     write_voter_list(voter_count)
     run_command("election check-voters voters.csv --report report.csv", "election check-voters")
+    return issue_credentials()
+
+
+def issue_credentials() -> str:
+    """Takes the steps from voters.csv and draft.json to the manifest, and returns the election id."""
     arguments = f"registrar import voters.csv --draft draft.json --report report.csv {FIRST_REGISTRAR}"
     run_command(arguments, "registrar import")
     os.remove("voters.csv")
@@ -170,11 +180,10 @@ def time_reissue(pin: str, board: str) -> None:
     )
 
 
-def time_roll_changes(voter_count: int, pin: str, board: str) -> None:
-    """Reissues half of a sample of voters, and revokes the others."""
+def time_roll_changes(ids: list[str], pin: str, board: str) -> None:
+    """Reissues half of `ids`, and revokes the others."""
     kinds = ["reissue", "paper", "reissue", "ineligible"]
-    indexes = random.sample(range(voter_count), min(voter_count, CHANGE_COUNT))
-    rows = (f"{index * 7},{kinds[row % len(kinds)]}\n" for row, index in enumerate(indexes))
+    rows = (f"{register_id},{kinds[row % len(kinds)]}\n" for row, register_id in enumerate(ids))
     Path("changes.csv").write_text("id,change\n" + "".join(rows))
     run_command(
         "change-roll check changes.csv --data-directory data-0 --report checked.csv",
@@ -192,8 +201,8 @@ def time_roll_changes(voter_count: int, pin: str, board: str) -> None:
     )
     arguments = f"change-roll report changes.csv --outcomes outcomes --data-directory data-0 {pin} --report rows.csv"
     outcomes = run_command(arguments, "change-roll report")["outcomes"]
-    if outcomes["reissued"] + outcomes["revoked"] != len(indexes):
-        sys.exit(f"the outcomes are {outcomes}, expected {len(indexes)} logged changes")
+    if outcomes["reissued"] + outcomes["revoked"] != len(ids):
+        sys.exit(f"the outcomes are {outcomes}, expected {len(ids)} logged changes")
     arguments = f"change-roll letters outcomes {FIRST_REGISTRAR} {pin} {PAGE} --output-directory new-letters"
     run_command(arguments, "change-roll letters")
 
@@ -237,7 +246,8 @@ def time_board_commands(voter_count: int, election_id: str, pin: str) -> None:
                 if replica.poll() is not None:
                     sys.exit(f"the replica exited with status {replica.returncode}")
             time_reissue(pin, board)
-            time_roll_changes(voter_count, pin, board)
+            indexes = random.sample(range(voter_count), min(voter_count, CHANGE_COUNT))
+            time_roll_changes([str(index * 7) for index in indexes], pin, board)
             time_order("postpone", "--opening-time '2130-03-10 07:00 UTC'", pin, board)
             time_order("extend-embargo", "--embargo-time '2130-03-12 07:00 UTC'", pin, board)
             time_order("cancel", "--reason Benchmark", pin, board)
