@@ -319,6 +319,7 @@ class ElectionSetupTest {
           , "registrar-1.json" | ''           | one registrar could vote
           roll_size = 12   | roll_size\u00a0= 12 | roll_size<NO-BREAK SPACE>= 12
           roll_size = 12   | roll_size = 9    | there could never be a result
+          roll_size = 12   | roll_size = 67108865 | from 1 to 67108864
           '# minimum_ballot_count = 10' | minimum_ballot_count = 2 | reveal individual choices
           Nein             | Ja               | two choices that read "Ja" in language de
           Nein             | J\u00ada         | two choices that read "Ja" in language de

@@ -27,6 +27,7 @@ import org.mixvote.election.manifest.LocalizedText;
 import org.mixvote.election.manifest.ManifestBuilder;
 import org.mixvote.election.manifest.Presentation;
 import org.mixvote.election.manifest.Question;
+import org.mixvote.election.manifest.Roll;
 import org.mixvote.election.manifest.RuleSettings;
 import org.mixvote.election.manifest.ShuffleScheme;
 import org.mixvote.election.manifest.ShuffleSettings;
@@ -87,7 +88,7 @@ public record ElectionFile(ElectionDraft draft, ZoneId openingZone, ZoneId closi
                   root.getField("questions").toList(1, AnswerCodec.MAXIMUM_QUESTION_COUNT).stream()
                       .map(ElectionFile::parseQuestion)
                       .toList(),
-                  root.getField("roll_size").toInteger(1, Integer.MAX_VALUE),
+                  root.getField("roll_size").toInteger(1, Roll.MAXIMUM_SIZE),
                   parseRules(root, openingTime, closingTime),
                   new ElectionDraft.Participants(
                       readIdentities(file, root.getField("replicas")),
@@ -129,7 +130,7 @@ public record ElectionFile(ElectionDraft draft, ZoneId openingZone, ZoneId closi
             ? RuleSettings.createForRehearsal(openingTime)
             : RuleSettings.createDefault(openingTime);
     CascadeSettings cascade =
-        CascadeSettings.createDefault(root.getField("roll_size").toInteger(1, Integer.MAX_VALUE));
+        CascadeSettings.createDefault(root.getField("roll_size").toInteger(1, Roll.MAXIMUM_SIZE));
     return new RuleSettings(
         root.findField("key_deadline")
             .map(value -> parseTime(value).toOffsetDateTime())

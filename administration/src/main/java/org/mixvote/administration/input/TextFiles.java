@@ -70,17 +70,7 @@ public final class TextFiles {
       throw new MalformedDataException(
           "%s: has %s bytes, the limit is %s".formatted(file, byteCount, maximumByteCount));
     }
-    AtomicLong readCount = new AtomicLong();
-    try (InputStream fileInput = Files.newInputStream(file)) {
-      InputStream bytes =
-          new BufferedInputStream(
-              BoundedInputStream.builder()
-                  .setInputStream(fileInput)
-                  .setAfterRead(
-                      count ->
-                          progress.reportCount(
-                              "reading bytes", readCount.addAndGet(Math.max(count, 0)), byteCount))
-                  .get());
+    try (InputStream bytes = openWithProgress(file, "reading bytes", progress)) {
       requirePlainText(bytes);
       BOMInputStream input =
           BOMInputStream.builder()
@@ -101,6 +91,20 @@ public final class TextFiles {
     } catch (MalformedDataException exception) {
       throw new MalformedDataException(file + ": " + exception.getMessage(), exception);
     }
+  }
+
+  /** Opens a buffered stream that reports the bytes read from {@code file} as {@code task}. */
+  public static InputStream openWithProgress(Path file, String task, ProgressListener progress)
+      throws IOException {
+    long byteCount = Files.size(file);
+    AtomicLong readCount = new AtomicLong();
+    return new BufferedInputStream(
+        BoundedInputStream.builder()
+            .setInputStream(Files.newInputStream(file))
+            .setAfterRead(
+                count ->
+                    progress.reportCount(task, readCount.addAndGet(Math.max(count, 0)), byteCount))
+            .get());
   }
 
   private static void requirePlainText(InputStream input) throws IOException {

@@ -15,9 +15,13 @@ import org.mixvote.administration.output.SpreadsheetCsv;
 import org.mixvote.administration.voters.RegisterId;
 import org.mixvote.administration.voters.RegisterIdList;
 import org.mixvote.common.DurableFiles;
+import org.mixvote.common.ProgressListener;
 
 /** Looks up the register id of each postal or provisional envelope in the participation list. */
 public final class EnvelopeCheck {
+  /** At about 300 bytes each, they fit in the default heap. */
+  private static final int MAXIMUM_ENVELOPE_COUNT = 25_000_000;
+
   /** The result for one envelope. Only the first says that it is its voter's only vote. */
   public enum Status {
     NO_ONLINE_BALLOT,
@@ -58,11 +62,12 @@ public final class EnvelopeCheck {
       SignedParticipation participation,
       RegisterIdList envelopeList,
       Path reportFile,
-      SpreadsheetCsv csv)
+      SpreadsheetCsv csv,
+      ProgressListener progress)
       throws IOException {
     EnvelopeCheck check = new EnvelopeCheck();
-    envelopeList.readRows(List.of(), check::addEnvelope);
-    participation.readRows(check::recordParticipation);
+    envelopeList.readRows(List.of(), MAXIMUM_ENVELOPE_COUNT, progress, check::addEnvelope);
+    participation.readRows(progress, check::recordParticipation);
     check.countEnvelopesByVoter();
     return check.writeReport(reportFile, csv);
   }

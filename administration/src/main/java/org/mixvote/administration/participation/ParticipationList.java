@@ -21,6 +21,7 @@ import java.util.Objects;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.BiConsumer;
+import org.mixvote.administration.input.TextFiles;
 import org.mixvote.administration.voters.ExternalSorter;
 import org.mixvote.administration.voters.RegisterId;
 import org.mixvote.administration.voters.VoterStore;
@@ -94,10 +95,16 @@ final class ParticipationList {
   }
 
   /** Passes each row of a {@code file} whose signatures the caller has verified. */
-  static void readRows(Path file, Hash electionId, BiConsumer<String, Participation> consumer)
+  static void readRows(
+      Path file,
+      Hash electionId,
+      ProgressListener progress,
+      BiConsumer<String, Participation> consumer)
       throws IOException {
     try (BufferedReader reader =
-        new BufferedReader(new InputStreamReader(Files.newInputStream(file), UTF_8))) {
+        new BufferedReader(
+            new InputStreamReader(
+                TextFiles.openWithProgress(file, "looking up ids", progress), UTF_8))) {
       if (!(LABEL + electionId).equals(reader.readLine()) || !HEADER.equals(reader.readLine())) {
         throw new MalformedDataException(
             file + ": is not a participation list of format version 1 for this election");

@@ -105,8 +105,9 @@ public final class SignedParticipation {
     return listHash;
   }
 
-  void readRows(BiConsumer<String, Participation> consumer) throws IOException {
-    ParticipationList.readRows(listFile, electionId, consumer);
+  void readRows(ProgressListener progress, BiConsumer<String, Participation> consumer)
+      throws IOException {
+    ParticipationList.readRows(listFile, electionId, progress, consumer);
   }
 
   private static Map.Entry<Integer, Hash> verifySignature(

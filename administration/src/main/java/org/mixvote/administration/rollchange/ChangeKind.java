@@ -1,5 +1,6 @@
 package org.mixvote.administration.rollchange;
 
+import java.text.Normalizer;
 import java.util.Arrays;
 import java.util.Locale;
 import java.util.Optional;
@@ -22,11 +23,10 @@ public enum ChangeKind {
     };
   }
 
-  /** Ignores letter case and surrounding spaces. */
+  /** Ignores letter case, letter width, surrounding spaces and a final period. */
   static Optional<ChangeKind> parse(String text) {
-    return Arrays.stream(values())
-        .filter(kind -> kind.name().equalsIgnoreCase(text.strip()))
-        .findAny();
+    String word = Normalizer.normalize(text, Normalizer.Form.NFKC).strip().replaceFirst("\\.$", "");
+    return Arrays.stream(values()).filter(kind -> kind.name().equalsIgnoreCase(word)).findAny();
   }
 
   Optional<RevocationReason> findRevocationReason() {

@@ -24,6 +24,7 @@ import org.mixvote.administration.voters.RegisterIdList;
 import org.mixvote.administration.voters.VoterStore;
 import org.mixvote.common.DurableFiles;
 import org.mixvote.common.MalformedDataException;
+import org.mixvote.common.ProgressListener;
 
 /**
  * The rows of an office's spreadsheet, resolved against one registrar's voters. This is personal
@@ -64,15 +65,7 @@ public record ChangeList(List<Row> rows) {
   public static ChangeList read(
       RegisterIdList list, Optional<ChangeKind> defaultKind, VoterStore voters) throws IOException {
     List<RegisterIdList.Row> cells = new ArrayList<>();
-    list.readRows(
-        List.of(KIND_COLUMN),
-        row -> {
-          if (cells.size() == MAXIMUM_ROW_COUNT) {
-            throw new MalformedDataException(
-                "has more than %s rows; split it".formatted(MAXIMUM_ROW_COUNT));
-          }
-          cells.add(row);
-        });
+    list.readRows(List.of(KIND_COLUMN), MAXIMUM_ROW_COUNT, ProgressListener.NONE, cells::add);
     if (cells.isEmpty()) {
       throw new MalformedDataException(list.file() + ": has no rows");
     }

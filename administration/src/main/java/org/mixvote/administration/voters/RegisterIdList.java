@@ -9,6 +9,7 @@ import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.UnaryOperator;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
@@ -17,8 +18,6 @@ import org.mixvote.administration.input.CsvReader;
 import org.mixvote.administration.input.TextFiles;
 import org.mixvote.common.MalformedDataException;
 import org.mixvote.common.ProgressListener;
-import org.mixvote.election.json.Constraints;
-import org.mixvote.election.manifest.Roll;
 
 /**
  * A spreadsheet with one register id in each row, read by the rules of a {@link VoterList}.
@@ -34,6 +33,9 @@ public record RegisterIdList(
     boolean hasHeader,
     boolean allowsShortRows) {
 
+  /** For {@link #requireVoters}. */
+  private static final int MAXIMUM_VOTER_COUNT = 5_000_000;
+
   private static final FieldName ID_FIELD = FieldName.of(VoterField.ID);
   private static final Pattern SEPARATOR = Pattern.compile("[,;|]");
 
@@ -45,16 +47,24 @@ public record RegisterIdList(
    */
   public record Row(long lineNumber, String id, List<String> otherCells, Optional<String> error) {}
 
-  /** Passes each row to {@code consumer} in file order, with its cells of {@code otherColumns}. */
-  public void readRows(List<String> otherColumns, IOConsumer<Row> consumer) throws IOException {
+  /**
+   * Passes each row to {@code consumer} in file order, with its cells of {@code otherColumns}.
+   * Callers keep the rows in memory, and bound it by {@code maximumRowCount}.
+   */
+  public void readRows(
+      List<String> otherColumns,
+      int maximumRowCount,
+      ProgressListener progress,
+      IOConsumer<Row> consumer)
+      throws IOException {
     TextFiles.parseFile(
         file,
         VoterList.MAXIMUM_BYTE_COUNT,
         encoding,
         VoterList.ENCODING_ADVICE,
-        ProgressListener.NONE,
+        progress,
         reader -> {
-          readRows(openCsv(reader), otherColumns, consumer);
+          readRows(openCsv(reader), otherColumns, maximumRowCount, consumer);
           return file;
         });
   }
@@ -62,7 +72,7 @@ public record RegisterIdList(
   /** Returns the roll indexes of all rows, or refuses the first row without exactly one voter. */
   public BitSet requireVoters(VoterStore voters) throws IOException {
     List<Row> rows = new ArrayList<>();
-    readRows(List.of(), rows::add);
+    readRows(List.of(), MAXIMUM_VOTER_COUNT, ProgressListener.NONE, rows::add);
     Map<RegisterId, List<NumberedVoter>> votersById =
         voters.findVoters(rows.stream().map(row -> RegisterId.of(row.id())).toList());
     BitSet rollIndexes = new BitSet();
@@ -108,7 +118,8 @@ public record RegisterIdList(
     }
   }
 
-  private void readRows(CsvReader csv, List<String> otherColumns, IOConsumer<Row> consumer)
+  private void readRows(
+      CsvReader csv, List<String> otherColumns, int maximumRowCount, IOConsumer<Row> consumer)
       throws IOException {
     CsvReader.Header header = csv.getHeader();
     List<String> idHeaders = idColumns.isEmpty() ? listIdHeaders(header.names()) : idColumns;
@@ -135,13 +146,16 @@ public record RegisterIdList(
             .toList();
     RowStructure structure =
         new RowStructure(columns, columns.findLastRequiredIndex() + 1, allowsShortRows);
+    AtomicInteger rowCount = new AtomicInteger();
     csv.readRows(
         row -> {
           if (row.isEmpty()) {
             return;
           }
-          Constraints.requireRange(
-              "the line count", row.firstLineNumber(), 0, 2L * Roll.MAXIMUM_SIZE);
+          if (rowCount.incrementAndGet() > maximumRowCount) {
+            throw new MalformedDataException(
+                "has more than %s rows; sort it by id and split it".formatted(maximumRowCount));
+          }
           structure.requireSameColumnOrder(row);
           consumer.accept(
               parseRow(

@@ -1,5 +1,6 @@
 package org.mixvote.administration.voters;
 
+import java.text.Normalizer;
 import java.util.ArrayList;
 import java.util.EnumSet;
 import java.util.List;
@@ -185,7 +186,8 @@ final class VoterParser {
     if (code.isPresent()) {
       return code.get();
     }
-    String language = "%.40s".formatted(text.replaceAll("\\p{C}", ""));
+    String language =
+        "%.40s".formatted(Normalizer.normalize(text, Normalizer.Form.NFC).replaceAll("\\p{C}", ""));
     warnings.add(
         "language \"%s\" is not a language such as de, fr-CH or English".formatted(language));
     return language;

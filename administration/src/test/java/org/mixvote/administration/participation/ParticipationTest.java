@@ -91,7 +91,8 @@ class ParticipationTest {
         verifyList(setup, 1, 0),
         new RegisterIdList(envelopes, List.of(), UTF_8, true, false),
         directory.resolve("report"),
-        SpreadsheetCsv.COMMA);
+        SpreadsheetCsv.COMMA,
+        ProgressListener.NONE);
 
     assertThat(Files.readAllLines(directory.resolve("report")).stream().skip(1))
         .map(line -> line.replaceAll("[\"']", "").replaceFirst(" was rounded.*", ""))

@@ -15,6 +15,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.mixvote.common.ProgressListener;
 
 /** A tilde ends a line. */
 class RegisterIdListTest {
@@ -44,6 +45,13 @@ class RegisterIdListTest {
             text -> assertThat(text).startsWith("4 the row has 1 cells"),
             text -> assertThat(text).startsWith("5 the row has 3 cells"),
             text -> assertThat(text).startsWith("6 the row has a quoted cell"));
+  }
+
+  @Test
+  void refusesMoreRowsThanTheLimitWithoutCountingEmptyOnes() throws IOException {
+    assertThat(readRows("id~1~2~~3~4~5~", List.of(), true)).hasSize(5);
+    assertThatThrownBy(() -> readRows("id~1~2~3~4~5~6", List.of(), true))
+        .hasMessageContaining("more than 5 rows");
   }
 
   @Test
@@ -84,7 +92,11 @@ class RegisterIdListTest {
             UTF_8,
             hasHeader,
             /* allowsShortRows= */ false)
-        .readRows(List.of("Reason", "address"), rows::add);
+        .readRows(
+            List.of("Reason", "address"),
+            /* maximumRowCount= */ 5,
+            ProgressListener.NONE,
+            rows::add);
     return rows;
   }
 }

@@ -156,7 +156,11 @@ public final class ParticipationCommand {
       OutputFiles.prepareNewFiles(reportFile);
       Map<EnvelopeCheck.Status, Long> counts =
           EnvelopeCheck.checkEnvelopes(
-              participation, envelopeOptions.createList(envelopesFile), reportFile, separator);
+              participation,
+              envelopeOptions.createList(envelopesFile),
+              reportFile,
+              separator,
+              new Progress(output::printProgress)::reportCount);
       Map<String, Long> countsByName = new LinkedHashMap<>();
       counts.forEach((status, count) -> countsByName.put(status.toString(), count));
       output.printResult(
