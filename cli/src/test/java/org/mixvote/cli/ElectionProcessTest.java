@@ -181,6 +181,12 @@ class ElectionProcessTest {
     assertThat(auditBoard(download).assertSuccess().parseJson().required("tally")).isEqualTo(tally);
     runCommand("audit ? --follow --election-id ?", download, electionId)
         .assertFailure(2, "--follow needs the URL");
+    runCommand(
+            "archive ? --follow --output-directory ? --election-id ?",
+            download,
+            root.resolve("mirror"),
+            electionId)
+        .assertFailure(2, "--follow needs the URL");
   }
 
   @Test

@@ -43,7 +43,10 @@ final class BufferingPrefetcher<T> implements Prefetcher<T> {
   }
 
   private synchronized @Nullable CompletableFuture<Optional<T>> claimItem(int index) {
-    if (!requestedIndexes.get(index)) {
+    CompletableFuture<Optional<T>> earlierLoad = unclaimedItems.get(index);
+    // One outage can fail the whole buffer, and may have ended since.
+    if (!requestedIndexes.get(index)
+        || (earlierLoad != null && earlierLoad.isCompletedExceptionally())) {
       startLoad(index);
     }
     CompletableFuture<Optional<T>> item = unclaimedItems.remove(index);

@@ -7,6 +7,7 @@ import java.io.IOException;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.Semaphore;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -43,10 +44,29 @@ class BufferingPrefetcherTest {
       }
     }
     assertThatThrownBy(() -> prefetcher.loadItem(MISSING_INDEX)).hasMessage("injected failure");
-    assertThat(loadedIndexes).hasSize(ITEM_COUNT).doesNotHaveDuplicates();
+    assertThat(loadedIndexes)
+        .filteredOn(index -> index != MISSING_INDEX)
+        .hasSize(ITEM_COUNT - 1)
+        .doesNotHaveDuplicates();
 
     assertThat(prefetcher.loadItem(5)).isEqualTo(5);
-    assertThat(loadedIndexes).hasSize(ITEM_COUNT + 1);
+    assertThat(loadedIndexes).filteredOn(index -> index == 5).hasSize(2);
+  }
+
+  @Test
+  void failureBeforeARequestIsNotItsResult() throws Exception {
+    AtomicBoolean hasFailed = new AtomicBoolean();
+    BufferingPrefetcher<Integer> serial =
+        new BufferingPrefetcher<>(
+            3,
+            3,
+            1,
+            index -> loadItem(index == 1 && !hasFailed.getAndSet(true) ? MISSING_INDEX : index));
+    assertThat(serial.loadItem(0)).isZero();
+    // The last load starts after the failed one has ended.
+    loads.acquire(3);
+
+    assertThat(serial.loadItem(1)).isEqualTo(1);
   }
 
   @Test
