@@ -57,3 +57,5 @@ An `audit --follow` on the driver verified the election 16 s after the result. T
 
 In the cascade, the median mixer computed for 61% of its cores' time, spent 8% in the kernel and tunnel, and idled for 30%. Mixers had at most 4.9 GiB resident, and replicas 5.6. The slow mixers had verified
 6 to 8 shuffles at the seal, and decryption did without them. The forecast was 30% too late until they began. With the 5.8 s a step and 10 s of decryption that family 26 had without faults, the count would take about 340 s (calculated).
+
+## Three failing mixers and the leader
