@@ -1,7 +1,5 @@
 package org.mixvote.transport.admission;
 
-import com.sun.management.OperatingSystemMXBean;
-import java.lang.management.ManagementFactory;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
@@ -34,9 +32,6 @@ final class HandshakeScheduler {
   /** About a quarter of a second of newcomers, so that the loop never lacks one. */
   static final int BACKLOG = 64;
 
-  private static final OperatingSystemMXBean SYSTEM =
-      ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class);
-
   private final HandshakeQueue<Runnable> queue;
   private final ScheduledExecutorService eventLoop;
   private final LongSupplier nanoClock;
@@ -60,7 +55,7 @@ final class HandshakeScheduler {
     pacer =
         new NewcomerPacer(
             Runtime.getRuntime().availableProcessors(),
-            SYSTEM::getProcessCpuTime,
+            CpuMeter.ofSystem()::measureUtilization,
             nextWatcherNanos);
   }
 

@@ -2,7 +2,7 @@ package org.mixvote.transport.admission;
 
 import java.time.Duration;
 import java.util.Arrays;
-import java.util.function.LongSupplier;
+import java.util.function.DoubleSupplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -28,7 +28,7 @@ final class NewcomerPacer {
   private static final int WINDOW_COUNT = 4;
 
   /** The measured rate keeps this fraction for each window that does not confirm it. */
-  private static final double RATE_RETENTION = 0.97;
+  private static final double RATE_RETENTION = 0.95;
 
   /**
    * A higher utilization counts as this one. Larger batches make room, and other work may cause it,
@@ -52,7 +52,7 @@ final class NewcomerPacer {
   private static final double MINIMUM_HANDSHAKE_NANOS = 50_000;
 
   private final int processorCount;
-  private final LongSupplier cpuClock;
+  private final DoubleSupplier utilizationMeter;
 
   /** Like all rates here, in newcomers a nanosecond. */
   private final double[] windowRates = new double[WINDOW_COUNT];
@@ -60,18 +60,16 @@ final class NewcomerPacer {
   private int windowIndex;
   private int windowNewcomerCount;
   private long windowStartNanos;
-  private long windowStartCpuNanos;
   private double utilization;
   private double measuredRate;
   private double handshakeNanos;
   private long nextNewcomerNanos;
 
-  /** {@code cpuClock} returns the process's CPU time in nanoseconds. */
-  NewcomerPacer(int processorCount, LongSupplier cpuClock, long nowNanos) {
+  /** {@code utilizationMeter} returns the processors' utilization since its last call. */
+  NewcomerPacer(int processorCount, DoubleSupplier utilizationMeter, long nowNanos) {
     this.processorCount = processorCount;
-    this.cpuClock = cpuClock;
+    this.utilizationMeter = utilizationMeter;
     windowStartNanos = nowNanos;
-    windowStartCpuNanos = cpuClock.getAsLong();
     nextNewcomerNanos = nowNanos - BURST_NANOS;
   }
 
@@ -108,8 +106,7 @@ final class NewcomerPacer {
 
   private void closeWindow(long nowNanos) {
     double durationNanos = (double) (nowNanos - windowStartNanos);
-    long cpuNanos = cpuClock.getAsLong();
-    utilization = (cpuNanos - windowStartCpuNanos) / durationNanos / processorCount;
+    utilization = utilizationMeter.getAsDouble();
     windowRates[windowIndex] = windowNewcomerCount / durationNanos;
     windowIndex = (windowIndex + 1) % WINDOW_COUNT;
     measuredRate *= RATE_RETENTION;
@@ -126,6 +123,5 @@ final class NewcomerPacer {
         Math.round(1e9 * estimateRate()));
     windowNewcomerCount = 0;
     windowStartNanos = nowNanos;
-    windowStartCpuNanos = cpuNanos;
   }
 }

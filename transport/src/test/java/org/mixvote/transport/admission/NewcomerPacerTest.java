@@ -18,8 +18,10 @@ class NewcomerPacerTest {
   private static final int PROCESSOR_COUNT = 8;
   private static final int INTERVAL_SECONDS = 5;
 
-  private long cpuNanos;
-  private final NewcomerPacer pacer = new NewcomerPacer(PROCESSOR_COUNT, () -> cpuNanos, 0);
+  private long busyNanos;
+  private long elapsedNanos;
+  private final NewcomerPacer pacer =
+      new NewcomerPacer(PROCESSOR_COUNT, this::measureUtilization, 0);
 
   @Test
   void delaysNobodyUntilVotersHaveReturned() {
@@ -71,6 +73,7 @@ class NewcomerPacerTest {
     Arrays.fill(shares, 0.0);
     long intervalNanos = TimeUnit.SECONDS.toNanos(INTERVAL_SECONDS);
     for (long now = 0; now < shares.length * intervalNanos; now += stepNanos) {
+      elapsedNanos += stepNanos;
       if (pollDueTime(castTimes, now)) {
         shares[(int) (now / intervalNanos)] += 3.0 * stepNanos / intervalNanos;
       } else if (pollDueTime(signInTimes, now)) {
@@ -81,9 +84,16 @@ class NewcomerPacerTest {
       } else {
         continue;
       }
-      cpuNanos += PROCESSOR_COUNT * stepNanos;
+      busyNanos += stepNanos;
     }
     return Arrays.copyOfRange(shares, 30 / INTERVAL_SECONDS, shares.length);
+  }
+
+  private double measureUtilization() {
+    double utilization = (double) busyNanos / elapsedNanos;
+    busyNanos = 0;
+    elapsedNanos = 0;
+    return utilization;
   }
 
   private static boolean pollDueTime(Deque<Long> times, long now) {
