@@ -1,7 +1,9 @@
 package org.mixvote.transport.admission;
 
+import java.nio.ByteBuffer;
+import java.nio.charset.StandardCharsets;
 import java.time.Duration;
-import java.util.SplittableRandom;
+import org.mixvote.common.Hash;
 
 /**
  * The order in which all replicas admit newcomers, without communication. If each chose by itself,
@@ -21,7 +23,8 @@ final class NetworkScore {
   /** Returns a value in [0, 1), of which the lowest goes first. It falls to 0 once in a period. */
   static double computeScore(ClientId client, long epochMillis) {
     long periodMillis = PERIOD.toMillis();
-    long offsetMillis = new SplittableRandom(client.getNetwork().hashCode()).nextLong();
+    Hash hash = Hash.compute(client.getNetwork().getBytes(StandardCharsets.UTF_8));
+    long offsetMillis = Integer.toUnsignedLong(ByteBuffer.wrap(hash.toBytes()).getInt());
     return (double) Math.floorMod(offsetMillis - epochMillis, periodMillis) / periodMillis;
   }
 }
