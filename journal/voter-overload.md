@@ -4,7 +4,7 @@
 
 **Method.** `benchmarks/browser-load` on loopback, with one replica on 2 cores that stood for all seven (`--target-replica`), 20,000 descriptors and think times of 13 s.
 Its election had one replica, so the peers' work and the collected statements are missing. Each figure is one run on a shared machine whose speed varied by up to a half.
-All acknowledged ballots were at their receipts' indexes. The [last part](#on-separate-machines) has the goals on separate machines.
+All acknowledged ballots were at their receipts' indexes. [A later part](#on-separate-machines) has the goals on separate machines, and [the last](#a-third-cluster) their current verdicts.
 
 ## Where a voter's CPU goes
 
@@ -163,9 +163,67 @@ At 10,000 the replica's process used 4.7 cores, and the VM's own services, mostl
 
 With the page on another host, a refused voter keeps retrying. On one core at twice its capacity, accepting and resetting those connections took about two thirds of the CPU, and the pacer's rate fell to 100 to 150 of about 250 a second.
 So a page that has had no response counts failures across its queries, and backs off to 16 s. It was not timed alone. A refusal in `accept`, before Netty has a channel, should cost 40% of today's by that profile;
-it needs a second parser of the PROXY header, and is not built. It is what the old page and the burst after an outage need next.
+it was [built next](#why-the-old-page-collapsed).
+
+## Why the old page collapsed
+
+**Method.** One replica on one core stood for all seven, with its compiler threads elsewhere. The old page arrived at 70 a second, near the capacity, and then at 280 for 60 s. One run each, on a machine whose load varied.
+For the last row a temporary build scored the last byte of an address, which a browser's seven aliases shared.
+
+| Each row adds | Casts a second, 25 to 85 s after the step | Admitted voters who gave up at the sign-in |
+| --- | --- | --- |
+| Nothing | 10 | 41% |
+| Refusal in `accept`, and a measured pacer | 15 | 36% |
+| One order on all replicas | 58 | 8% |
+
+- **Refusal in `accept`** cut the refusals' share of the CPU from about 55% to 20%, at 5,000 a second; three quarters of the rest is the kernel. With a PROXY header, 79% were refused there. I expected it to end the collapse, and it did not.
+- **The cause was partial admission.** That page needs three replicas. Each admitted a few percent of the attempts at random, so most admissions went to voters who never got three, and who then retried at all seven.
+  `NetworkScore` gives all replicas one order without communication. The price: a network out of turn waits for minutes, and not for a lucky attempt.
+  Oldest first would also agree across replicas, but every voter would then make all of its refused attempts. Sharing admitted addresses would leak them between operators.
+- **The pacer held an idle replica at 97 voters a second,** where the next build served 130 to 165. It charged each newcomer as a whole voter, and corrected that by 20% a minute. It now divides the sustained rate by the utilization, which replaces the correction.
 
 ## A third cluster
 
 **Question.** Do real replicas, each with its own queue and clock, admit the same newcomers, so that the old page keeps its throughput? One machine cannot say: its one replica stood for all seven, and so agreed with itself.
 And do 10,000 voters or checks a second, and 200,000 watchers, meet their goals once the pacer follows the utilization, watchers poll more rarely and the generators keep up? Those need 56 cores for the replicas and 120 for the load.
+
+**Method.** 55 VMs with 228 vCPUs for 25 minutes, about 82 core-hours; all lacked `avx_vnni`. [The manual](../docs/performance.md#browsers) has the figures. The base load's cast p99 was 708 ms, against 372 on cluster 1.
+Both logs passed the check, with 1,841,739 and 652,519 acknowledged ballots. The failover and the slow replicas were not repeated.
+
+| Goal | Verdict |
+| --- | --- |
+| 10,000 receipt checks | Met: 757 ms. The scenario now ramps its load, which used to start on cold generators; the share of that in the gain is unknown |
+| 200,000 direct watchers | Met for casts (+6%) and the count (-6%); **sign-ins +31%.** `Retry-After: 20` cut the polls from 22,000 to 8,600 a second. They still take about 1.3 cores of each replica, and 1% took over 5 s |
+| 10,000 voters | **Missed, and not a valid run.** All six page hosts saturated, the replicas too, and generators lagged by up to 505 ms. Casts held 7,500 a second. The pacer's limit was never reached |
+| Twice the capacity | The mean is 100% of the 1,000 that had held for 40 s; the backlog later drained at 1,300. **Missed, and worse than on cluster 2:** 41% in the worst 5 s, and a cast p99 of 3.2 s |
+| The burst after an outage | **Missed** for 20 s, of which 13 are a think time; then 89%, and 65% in the worst 5 s |
+| Normal latency 10 s later | **Missed:** 80 s, for the same reason as before |
+| The old page | **Missed:** 43% of its capacity. The replicas agreed: 13% of the admitted gave up. But 25,000 refusals a second left the process 42% of its 2 cores; the tunnel and stolen time had the rest |
+
+- **The wave was my pacer's fault.** A saturated process showed a utilization of 45%, so the limit was twice the capacity, and the old page's cheaper newcomers had raised it further. `CpuMeter` now reads the machine's idle time.
+  On the cluster that build read 97 to 100% at saturation, but **its effect on a step is unmeasured:** the restart that installed it spoiled the last run.
+- **Seven cold replicas of 2 cores, restarted under load,** made under 300 casts a second for 90 s and about 460 for the next 80, at 2,000 offered. Few voters had resumed, so nothing was paced. The compiler probably lacked the CPU; no profile shows it.
+- **Late handshakes are the next waste.** At 10,000, 1.2 million sign-ins sent 1.5 million hedges, and replicas made about 3.1 million handshakes where 2.3 sufficed. A connection near the cutoff waits up to 10 s, and is served after its page has moved on.
+  A timeout below the hedge delay should recover that, but it changes the cutoff's dynamics, and no cluster was left to try it.
+- **Two slow replicas** still cost 1 sign-in in 21 a second slow attempt. Every remedy adds a request on a board that is slow everywhere, so only the lookup's first hedge was shortened, from about 900 to 640 ms (calculated).
+
+### Where a voter's time and CPU go now
+
+| Median; p99, in ms | 2,500 voters | With 200,000 watchers | Limit |
+| --- | --- | --- | --- |
+| Page | 167; 284 | 167; 360 | 160 |
+| Sign-in | 209; 598 | 227; 786 | 160 |
+| Cast | 346; 708 | 360; 749 | 280 |
+
+CPU is from 20 s of one saturated replica, times seven, for each completed cast. It includes the wasted handshakes, and the machines were about 1.4 times slower than cluster 1's.
+
+| CPU of all replicas, in ms | Earlier, at 10,000 | Cluster 3, overloaded |
+| --- | --- | --- |
+| TLS | 0.84 | 1.23 |
+| Socket calls | 0.33 | 0.36 |
+| Accepting and refusing | in the other rows | 0.23 |
+| HTTP/2, Netty, Vert.x and admission | 0.65 | 0.84 |
+| Ballot proofs, consensus and storage | 0.75 | 0.69 |
+| Statements, receipts and status | 0.57 | 0.66 |
+| GC, JIT and the rest | 0.13 | 0.57 |
+| **Total** | **3.3** | **4.6** |
