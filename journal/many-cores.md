@@ -1,0 +1,49 @@
+# The count on 32 cores
+
+**Problem.** Shuffling, proving, verifying and decrypting should run 24 times as fast on 32 cores as on one. **That figure is not measured.** The only machine with 32 vCPUs
+had a load of 38 to 95 from other work throughout.
+
+## Method
+
+`ProverBenchmark` prints, for each phase, the mean number of threads that ran or waited for a core, from Linux's `schedstat`. Unlike CPU time over wall time, it does not fall merely because
+other processes have the cores. It still falls when a preempted thread holds up a barrier. The phase `ceiling` has independent tasks within the caches, and so shows what the machine allows.
+
+40,000,000 ballots on 32 vCPUs at a load of 38 to 49, one run, with the first four changes below:
+
+| Phase | CPU, µs a ballot | Runnable threads | Share of the ceiling's |
+| --- | --- | --- | --- |
+| Ceiling | | 28.7 | |
+| Factors | 1.90 | 23.2 | 81% |
+| Decoding and re-encryption, before it read in the order of arrival | 1.93 | 13.5 | 47% |
+| Encoding | 0.26 | 12.7 | 44% |
+| Masks | 1.25 | 28.6 | 99% |
+| Block sums | 2.26 | 23.5 | 82% |
+| Proof | 5.47 | 27.9 | 97% |
+| Decoding for verification | 1.88 | 11.0 | 38% |
+| Verification | 2.35 | 21.7 | 76% |
+| Decryption share | 13.12 | 28.0 | 98% |
+| The share's proof | 1.09 | 4.7 | 16% |
+| Aggregate; the plaintexts' sum | 0.73; 1.00 | 15.6; 14.0 | 54%; 49% |
+
+The heap was not touched beforehand, so the phases that allocate also paid for page faults in single threads.
+
+## Changes
+
+| Serial part | Change |
+| --- | --- |
+| A barrier after each batch of 32,768 records, which is under 1 ms of 32 threads | `runPipeline` keeps several batches running: an eighth of the threads, and half of them after the run above |
+| The pool's lock, taken for each task of 0.2 ms | A worker keeps a foreground job until it has no task left |
+| Clearing a segment's arrays, and sorting 16 windows on 32 threads | The next array is cleared meanwhile. From 16 threads on, a verifier's and a decryption's segments overlap. On fewer, a worker that ran a background segment would be missed by the shuffle |
+| The permutation's unpredictable branch, which also serialized its cache misses | Draws are selected without a branch, and swapped in a loop of their own. The permutation is the same |
+| Hashing the permutation, then clearing the factors | Concurrent |
+| Three groups of mask commitments; the prover's segments | One loop; overlapped like the verifier's |
+
+**No gain is shown for any one change.** On 4 vCPUs, the medians of six alternating runs of 2,200,000 ballots differed from those of `0eedd359` by -10% to +6% of each phase's CPU time,
+within ranges of 10 to 30%. Runnable threads in decoding went from 3.76 to 3.83. So the critical path of a mixer with 8 cores is not measurably shorter or longer.
+
+## What stands in the way
+
+- A share's proof hashes its shard and its points in one SHA-256 each, as the released formats require. The result does not wait for it, unless slices fail.
+- Fisher-Yates is sequential, and the factors must derive from its result.
+- One thread reads, copies and, from a disk, hashes a list's chunks. 32 threads decode about 1.2 GB of them a second.
+- If 32 vCPUs are 16 cores with two threads each, the ceiling itself may be below 24.
