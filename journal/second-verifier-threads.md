@@ -18,7 +18,7 @@ the replay, to about 3 minutes at that size. Its profile is flat, so it was left
 
 | What kept threads idle | Change | Gain |
 | --- | --- | --- |
-| A proof's product argument is one task, and both pending proofs reached it at the same time | The next proofs' arguments run during the current proofs' lists | About 25 s of one thread for each pair of shuffles at 4,000,000 voters (calculated) |
+| A proof's product argument is one task, and both pending proofs reached it at the same time | The next proofs' arguments run during the current proofs' lists | Avoids about 25 s with 30 idle threads for each pair of shuffles at 4,000,000 voters (calculated) |
 | Shards were checked one by one, each with 9 segments; the run above used 8 cores there | Several shards at once | Not measured |
 
 The pipeline also raised a failed read before the pending results of earlier items, so the reported failure could depend on `--threads`. It now keeps the order.
