@@ -194,7 +194,7 @@ Both logs passed the check, with 1,841,739 and 652,519 acknowledged ballots. The
 | --- | --- |
 | 10,000 receipt checks | Met: 757 ms. The scenario now ramps its load, which used to start on cold generators; the share of that in the gain is unknown |
 | 200,000 direct watchers | Met for casts (+6%) and the count (-6%); **sign-ins +31%.** `Retry-After: 20` cut the polls from 22,000 to 8,600 a second. They still take about 1.3 cores of each replica, and 1% took over 5 s |
-| 10,000 voters | **Missed, and not a valid run.** All six page hosts saturated, the replicas too, and generators lagged by up to 505 ms. Casts held 7,500 a second. The pacer's limit was never reached |
+| 10,000 voters | **Missed, and not a valid run.** All six page hosts saturated, the replicas too, and generators lagged by up to 505 ms. Casts held 7,500 a second. In the samples read, the pacer's limit was above the admitted rate |
 | Twice the capacity | The mean is 100% of the 1,000 that had held for 40 s; the backlog later drained at 1,300. **Missed, and worse than on cluster 2:** 41% in the worst 5 s, and a cast p99 of 3.2 s |
 | The burst after an outage | **Missed** for 20 s, of which 13 are a think time; then 89%, and 65% in the worst 5 s |
 | Normal latency 10 s later | **Missed:** 80 s, for the same reason as before |
