@@ -4,9 +4,9 @@ import org.mixvote.client.archive.ArchiveWriter;
 import org.mixvote.rehearsal.control.Progress;
 
 /** Prints the progress and warnings of a command that copies a board. */
-public final class DownloadProgress implements ArchiveWriter.ProgressListener {
+public class DownloadProgress implements ArchiveWriter.ProgressListener {
   private final OutputOptions output;
-  private final Progress progress;
+  protected final Progress progress;
 
   public DownloadProgress(OutputOptions output) {
     this.output = output;

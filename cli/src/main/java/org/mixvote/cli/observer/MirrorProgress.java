@@ -1,27 +1,20 @@
 package org.mixvote.cli.observer;
 
+import org.mixvote.cli.DownloadProgress;
 import org.mixvote.cli.OutputOptions;
-import org.mixvote.client.archive.ArchiveWriter;
 import org.mixvote.rehearsal.control.Progress;
 import org.mixvote.tlog.checkpoint.CertifiedCheckpoint;
 
 /** Prints what {@code archive --follow} does, in few enough lines for a run of several days. */
-final class MirrorProgress implements ArchiveWriter.ProgressListener {
-  private final Progress progress;
-
+final class MirrorProgress extends DownloadProgress {
   /** Has its own period, so that progress never hides a warning. */
   private final Progress warnings;
 
   private boolean hasWarned;
 
   MirrorProgress(OutputOptions output) {
-    progress = new Progress(output::printProgress);
+    super(output);
     warnings = new Progress(output::printProgress);
-  }
-
-  @Override
-  public void reportProgress(String stage, long completedCount, long totalCount) {
-    progress.reportCount(stage, completedCount, totalCount);
   }
 
   @Override
