@@ -85,3 +85,19 @@ median CPU µs per ballot.
 The slow phase kept about 22 vCPUs busy (estimated from its median), against 29 at `850b86a`: it lost parallelism, and its CPU
 cost was only 6% higher. Single runs cannot tell whether the host or that commit was the cause. Verifying shuffles and
 computing shares took 5% and 4% longer than at `13a0cb1`, which is less than the spread of their CPU costs within one run.
+
+## Demos of release 0.1.0
+
+All nodes on one VM with 8 Zen 5 vCPUs, after the build; `taskset` selected 2 of them. Memory is the whole machine's peak use.
+Every run passed its checks. Small demos are bound by the warm-up of their JVMs.
+
+| `./mixvote demo` | vCPUs | Runs | Time | Memory |
+| --- | --- | --- | --- | --- |
+| Default | 2 | 2 | 118 and 144 s | 5.5 GiB |
+| Default | 8 | 3 | 39–47 s | 4.9 GiB |
+| `--mixers 40 --voters 2000` | 8 | 1 | 132 s | 11.8 GiB |
+| `--voters 20000` | 8 | 1 | 63 s | 6.3 GiB |
+| `--voters 200000` | 8 | 1 | 281 s | 16.0 GiB |
+
+The baseline's `benchmark` did not wait for its vector kernels to be compiled and had a shorter warm-up, so the change of the step's cost above
+is not a gain in arithmetic alone.

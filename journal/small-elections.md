@@ -48,3 +48,39 @@ That `CastingWarmUp`, which demos skip, would lower the p99: on these cores it w
 | Of 100,000 | 17.7, 15.3, 14.8 | 22.9, 13.9, 19.5 |
 | Cast p99 of 100,000, ms | 470, 1,195, 250 | 3,639, 1,383, 1,658 |
 | vCPU seconds withheld | 440, 1,398, 59 | 1,291, 523, 480 |
+
+## Where the time goes
+
+**Method.** The nodes' step logs and the clients' history, on an idle VM of 32 vCPUs (family 25, AVX2). Medians of three alternating runs, in seconds; the runs are in
+[the manual](../docs/performance.md#demos). The earlier 7.6 and 19.5 s were mostly the host's noise: on a calm Zen 5 machine, `09a546b2` took 5.0 and 10.8 s in one run each.
+
+| Phase | 10,000: `240f5e81` | `877b7c96` | 100,000: `240f5e81` | `877b7c96` |
+| --- | --- | --- | --- | --- |
+| Closing time to the decoded input | 1.23 | 0.18 | 1.53 | 0.41 |
+| Five steps | 1.81 | 2.64 | 7.28 | 5.82 |
+| Last verdicts and shares | 0.71 | 0.70 | 3.24 | 2.90 |
+| Combination, aggregate shares and result | 0.66 | 0.78 | 1.20 | 0.99 |
+
+**The closing tick.** An idle leader proposed only after the tick interval, so the count began a second after a rehearsal's close, and up to a second after a scheduled one.
+It now proposes at the closing time. That gains 1.05 s by itself, and is why 10,000 ballots are level with the release.
+
+**Still worse.** The five steps of 10,000 ballots take 0.8 s longer. A proof has about 320 row commitments whatever the list, and takes 0.16 to 0.32 s beside eleven verifiers, against 0.04 to 0.16 s.
+Such a list is not relayed either, so no mixer starts early. With 100,000 ballots, twelve nodes that multiply their shares on the same 32 cores take 2.3 s in both versions.
+
+**Casting.** In the first 4 s, compilers used 52 of 78 CPU seconds: 40 in the replicas, and 10 in the load generator (one run on a busy machine).
+`CastingWarmUp` skipped rolls below 100,000 and shared hosts, and sent one request at a time. It now runs with four cores for each replica, and concurrently. It does not reach consensus or the generator.
+The cast p50 of 10,000 voters is lower than the release's in five of six pairs of runs, but the p99 is not distinguishable. An earlier series, of `0e7e21e7`:
+
+| | `240f5e81` | `0e7e21e7` |
+| --- | --- | --- |
+| Close-to-tally of 10,000, s | 4.5, 4.4, 4.4 | 4.2, 4.0, 4.4 |
+| Cast p50; p99, ms | 482, 304, 229; 1,163, 947, 623 | 136, 118, 284; 800, 780, 1,145 |
+| Close-to-tally of 100,000, s | 13.5, 12.7, 13.4 | 10.2, 10.6, 9.9 |
+| Cast p99, ms | 467, 284, 356 | 365, 176, 318 |
+
+**Also changed,** without a run of their own: `ConnectionWarmer` serves every relayed list, and `CountWarmUp` uses the count's list types, combines shares and sums plaintexts.
+
+**Wrong guesses.** That the prover and the verifier are cold at the close. In one JVM on 3 cores, the first proof of 9,500 ballots after the warm-up took 118 and 127 ms, and the next three 90 to 136 ms. With 95,000 it took 499 and 649 ms, against 277 to 628.
+The count's own compilation was 40 of 109 CPU seconds with 30,000 voters, twice the arithmetic workers' time; what it compiles was not determined. Link probes do not run below 500,000 voters.
+
+**Not done.** Warming up the load generator would lower the p99 without helping a voter.
