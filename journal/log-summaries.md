@@ -34,6 +34,18 @@ By the profile of the first row, the index was 18% of the replaying thread, revo
 **Wrong guesses.** That the replay would be all of a replica's start: RocksDB's `verifyChecksum` uses one thread, and opening 1.2 GB took 1.3 to 4 s. Tables are now verified in parallel; that change was not timed by itself.
 That skipping lookups would make the synthetic fill fast enough to restart the full size in one short run: it gained a fifth, and was removed.
 
+## At the national size
+
+In the run of 40,000,000 ballots on a roll of 50,000,000, each node was killed once near the end of voting. They shared 16 vCPUs with the driver. The times come from their logs, from the kill on.
+
+| Node | Entries replayed | Replay | Then |
+| --- | --- | --- | --- |
+| Replica | 39,911,278 | 7.9 s | Voting at 14.1 s, serving at 19.0 s |
+| Mixer | 39,007,672 | 5.6 s | Following the board at 14.5 s, warmed up at 20.8 s |
+
+The replica's last 4.8 s are probably the check of the roll's blob, which reads 1.65 GB on one thread; that was not profiled. No node was restarted after the close at this size.
+Casting, in intervals of 200 s from 3,900,000 ballots on, ran at 17,200 to 19,000 a second up to 25,500,000, and at 25,000 to 26,400 from there to 35,800,000. Other work on the machine varied meanwhile.
+
 ## Casting as the log grows
 
 One fill reached 36,000,000 voters before its time limit, on shared cores and without fsync. A block of 250 is looked up, applied, stored and summarized.
