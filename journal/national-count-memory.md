@@ -34,6 +34,10 @@ A released list is reclaimed only by marking, since dead objects in the old gene
 
 `ProverBenchmark 40000000 1 1` shuffled, proved, verified and decrypted 40,000,000 ballots with `-Xmx28g` and no full collection. Its pauses were 3.2 s in all, and at most 58 ms.
 
+The run of 40,000,000 ballots on a roll of 50,000,000 had one replica, one mixer and `-Xmx40g`, and preceded the two G1 options. Its count had no full collection.
+Live data was at most 20,164 MiB on the mixer and 19,549 on the replica. One step leaves out the mixer's second list and the replica's third, of 4,900 MiB each.
+During casting the replica promoted about 40 MiB of garbage at each young collection, and marked every 200 s.
+
 **Missed.** Below about 3,000,000 voters a replica exceeds the formula (calculated): its young generation of 768 MiB and 0.65 GiB outside the heap are already more than the constant.
 A replica that must shuffle needs about 810 bytes a voter (calculated), so its heap grows beyond the estimate, within the default limit.
 
