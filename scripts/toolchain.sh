@@ -128,9 +128,9 @@ unpack_apt_package() (
 )
 
 require_promtool() {
-  PATH="$PATH:$toolchain_directory/debian/usr/bin:$toolchain_directory/prometheus/bin"
-  # Debian 12 has promtool in the server's package.
-  has_command promtool || unpack_apt_package promtool prometheus || install_conda_package prometheus prometheus || {
+  PATH="$PATH:$toolchain_directory/debian/usr/bin"
+  # Debian 12 has promtool in the server's package. That of conda-forge lacks it.
+  has_command promtool || unpack_apt_package promtool prometheus || {
     echo "mixvote: promtool is required. Get it from https://prometheus.io/download and add it to PATH." >&2
     exit 1
   }
