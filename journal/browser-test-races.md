@@ -16,6 +16,7 @@ the receipt" holds that response back, and then finds the tracking code in the Q
 | `scanQrCode` after a reload | CI, then `page` | It waits for the button or the image |
 | The ballots sent were compared before the request had left: a jump of the page's clock shows "Not saved yet" without any network | `page` | The test waits for the cast's response or failure |
 | `lang` was read once the manifest's French text showed, but the page's own texts were still loading | `page`, in its second run | It waits for a text of the page |
+| A section's heading takes the focus when its part has loaded. Between Playwright's focus and its Enter, that loses the key; a held part reproduced it | A plain run on busy cores, after every slowed run had passed this test | The test awaits each section, and `scanQrCode` dispatches its click |
 | `lang` after a reload: the page shows English if its texts take over 3 s | Reading | The same |
 | A request that was issued before "Stop" could reach the mock after its network was restored | Reading | A later request must pass first |
 | A status notice or a receipt's check can move a button between press and release, which loses the click | Reading | The test waits for the notice, or uses Enter |
@@ -27,5 +28,5 @@ The last five never failed in a run. No assertion was loosened, and no timeout c
 **Wrong guesses.** Slowing the test instead of the page found nothing. `finished-board` and `rollback` mock the timers but not `Date`, and looked
 dependent on speed; 44 and 87 runs on busy cores passed, as did 208 runs of `status`, `requests`, `voter-state` and `verifier-timeouts`.
 
-**What remains.** The real cluster's tests and the comparison with the load generator run in real time. The comparison assumes that a response
+**What remains.** Neither slowdown widens a race inside one Playwright action, so more of those may exist. The real cluster's tests and the comparison with the load generator run in real time. The comparison assumes that a response
 takes less than the page's hedge delay of 4 s, of which its servers use 1.1 s.

@@ -148,7 +148,8 @@ export async function scanQrCode(page: Page): Promise<string> {
   const showButton = page.locator(".code-card > button");
   const image = page.getByRole("img", { name: /QR/ });
   await showButton.or(image).waitFor();
-  if (await showButton.isVisible()) await showButton.press("Enter");
+  // The receipt's check may arrive now, and would move the button or take its focus.
+  if (await showButton.isVisible()) await showButton.dispatchEvent("click");
   const { width, pixels } = await image.evaluate((svg: SVGSVGElement) => {
     const scale = 3;
     const size = svg.viewBox.baseVal.width * scale;

@@ -231,9 +231,15 @@ export function registerSessionTests(testSite: SiteTest): void {
     await prepareBallot(page, site.getVoter(1), ["No", "Neither"]);
     await page.getByRole("button", { name: "Change" }).first().press("Enter");
     await clickButton(page, "Back");
-    for (const name of ["Vote", "Watch the count", "Vote"])
+    // A section's heading takes the focus when it appears, so each section is awaited.
+    for (const [name, expectedText] of [
+      ["Vote", "Review your ballot"],
+      ["Watch the count", "Polls are open"],
+      ["Vote", "Review your ballot"],
+    ] as const) {
       await page.getByRole("link", { name, exact: true }).press("Enter");
-    await waitForText(page, "Review your ballot");
+      await waitForText(page, expectedText);
+    }
     assert.deepEqual(await page.locator(".answers strong").allInnerTexts(), ["No", "Neither"]);
   });
 
