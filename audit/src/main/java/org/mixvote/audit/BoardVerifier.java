@@ -157,7 +157,11 @@ public final class BoardVerifier {
                   snapshot.turnout().ballotCount(),
                   describeProofs(snapshot),
                   sourceWarnings);
-      if (snapshot.getOutcome().isPresent() || !host.awaitRetry(progress)) {
+      boolean needsAnotherPoll =
+          snapshot.getOutcome().isPresent()
+              ? source.stopSkippingCopies()
+              : host.awaitRetry(progress);
+      if (!needsAnotherPoll) {
         return log;
       }
     }

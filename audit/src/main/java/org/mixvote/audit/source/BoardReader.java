@@ -45,6 +45,13 @@ public abstract class BoardReader implements BlobReader {
       CopyCall<LogSelection.Candidate> call) throws IOException;
 
   /**
+   * Makes every later selection wait for a new checkpoint of every copy.
+   *
+   * @return whether the latest selection did not, and so may have missed a fork
+   */
+  public abstract boolean stopSkippingCopies();
+
+  /**
    * Returns a prefetcher of {@code itemCount} resources, each of about the size of a chunk or less.
    */
   protected abstract <T> Prefetcher<T> createPrefetcher(int itemCount, ItemLoader<T> loader);

@@ -130,8 +130,8 @@ public final class BoardSource extends BoardReader implements AutoCloseable {
   }
 
   /**
-   * Returns a view for a reader that selects the log repeatedly. Only its first selection waits for
-   * a silent copy. The view shares this source's connections.
+   * Returns a view for a reader that selects the log repeatedly. Until {@link #stopSkippingCopies},
+   * only its first selection waits for a silent copy. The view shares this source's connections.
    */
   public BoardSource withPolling() {
     return new BoardSource(
@@ -199,10 +199,15 @@ public final class BoardSource extends BoardReader implements AutoCloseable {
         retrier.isPresent() && members.size() == 1 ? Duration.ZERO : HttpCopy.REQUEST_TIMEOUT;
     Attempt<Responses<Candidate>> attempt =
         () ->
-            poller.isPresent()
+            poller.isPresent() && !poller.get().isStopped()
                 ? poller.get().pollCopies(addRetries(call, retryTimeout))
                 : callAllCopies(call, retryTimeout);
     return retrier.isPresent() ? retrier.get().callWithRetries(attempt) : attempt.download();
+  }
+
+  @Override
+  public boolean stopSkippingCopies() {
+    return poller.isPresent() && poller.get().stopPolling();
   }
 
   <T> Responses<T> callAllCopies(CopyCall<T> call, Duration retryTimeout) throws IOException {

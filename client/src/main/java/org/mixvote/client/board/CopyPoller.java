@@ -31,6 +31,10 @@ final class CopyPoller<T> {
   private final Set<BoardCopy> pendingCopies = new HashSet<>();
   private final BlockingQueue<Reply<T>> replies = new LinkedBlockingQueue<>();
   private boolean hasPolled;
+  private boolean isStopped;
+
+  /** Whether the latest poll lacks a copy's response, or has one to an earlier poll's request. */
+  private boolean hasSkippedCopy;
 
   /** {@code stragglerTimeout} starts at the first valid response of a poll. */
   CopyPoller(List<BoardCopy> copies, Duration stragglerTimeout) {
@@ -40,6 +44,7 @@ final class CopyPoller<T> {
 
   /** Throws unless at least one response is valid. A pending copy is among the failures. */
   synchronized Responses<T> pollCopies(CopyCall<T> call) throws IOException {
+    hasSkippedCopy = !pendingCopies.isEmpty();
     Set<BoardCopy> awaitedCopies = new HashSet<>();
     for (BoardCopy copy : copies) {
       if (pendingCopies.add(copy)) {
@@ -76,10 +81,22 @@ final class CopyPoller<T> {
       throw TaskGroup.combineFailures(failures);
     }
     hasPolled = true;
+    hasSkippedCopy |= !pendingCopies.isEmpty();
     for (BoardCopy copy : pendingCopies) {
       failures.add(new IOException(copy.getLocation(BoardPaths.CHECKPOINT) + ": no response yet"));
     }
     return new Responses<>(values, failures);
+  }
+
+  /** Returns true only on the first call, and only if the latest poll skipped a copy. */
+  synchronized boolean stopPolling() {
+    boolean needsCompletePoll = hasSkippedCopy && !isStopped;
+    isStopped = true;
+    return needsCompletePoll;
+  }
+
+  synchronized boolean isStopped() {
+    return isStopped;
   }
 
   private @Nullable Reply<T> awaitReply(long timeoutNanos) throws IOException {

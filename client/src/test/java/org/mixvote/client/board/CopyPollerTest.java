@@ -51,6 +51,15 @@ class CopyPollerTest {
     } while (!responses.values().contains("current"));
 
     assertThat(slowRequestCount).hasValue(1);
+    assertThat(poller.stopPolling()).as("the late response is to an earlier request").isTrue();
+    assertThat(poller.stopPolling()).isFalse();
+  }
+
+  @Test
+  void pollThatEveryCopyAnswersNeedsNoRepetition() throws IOException {
+    poller.pollCopies(copy -> copy.getLocation(""));
+
+    assertThat(poller.stopPolling()).isFalse();
   }
 
   @Test
