@@ -112,14 +112,24 @@ public final class Ledger {
     return Math.floorMod((long) lastAuthorIndex + round, context.getReplicaCount());
   }
 
+  private void replayBlocks() {
+    try {
+      context.getStore().replayCachedBlocks(this::replaySegment);
+    } catch (DamagedStoreException damage) {
+      // The check of a segment reads only its end, so the blocks before that may be intact.
+      replayUncachedBlocks();
+      throw damage;
+    }
+    replayUncachedBlocks();
+  }
+
   /**
    * A block is stored before it is verified, so the previous run may have crashed or failed on the
    * last batch. The stored checkpoint covers applied blocks only.
    */
-  private void replayBlocks() {
+  private void replayUncachedBlocks() {
     long verifiedHeight = context.getStore().getBlockCount() - BlockResponse.MAXIMUM_BLOCK_COUNT;
     long verifiedSize = readCertifiedSizeIfIntact();
-    context.getStore().replayCachedBlocks(this::replaySegment);
     if (height > 0) {
       lastAuthorIndex = context.getStore().readBlock(height - 1).block().getAuthorIndex();
     }

@@ -114,6 +114,18 @@ class BlockCacheTest {
     }
   }
 
+  @Test
+  void damagedHeaderAtASegmentEndKeepsEveryEarlierBlock() throws IOException {
+    int damagedHeight = 2 * SEGMENT_BLOCK_COUNT - 1;
+    List<Entry> entries = writeLog(board, "a", BLOCK_COUNT);
+    try (Database database = Database.open(BoardDirectory.getDatabasePath(board))) {
+      database.writeBatch(batch -> batch.accept(StoreKey.ofHeader(damagedHeight), new byte[1]));
+    }
+
+    assertThat(restartAndCompare(entries.subList(0, 2 * damagedHeight)))
+        .isEqualTo(damagedHeight - SEGMENT_BLOCK_COUNT);
+  }
+
   private Board openBoard() throws IOException {
     InetSocketAddress address = new InetSocketAddress(InetAddress.getLoopbackAddress(), 0);
     return Board.open(
