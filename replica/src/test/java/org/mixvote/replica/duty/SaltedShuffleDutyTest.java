@@ -117,6 +117,8 @@ class SaltedShuffleDutyTest extends TrusteeFixture {
     board.updateLog(driver -> driver.advanceUptime(driver.getLease().durationMs() / 2));
     waitUntil(() -> interceptor.proofCount.get() == 1);
     awaitNextViews();
+    assertThat(interceptor.previews).isEmpty();
+    assertThat(interceptor.earlySends).isEmpty();
     assertThat(interceptor.uploads).isEmpty();
 
     board.updateLog(ElectionDriver::expireLease);
