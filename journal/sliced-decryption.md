@@ -53,6 +53,13 @@ So a probe now finds such trustees a second after the seal, and their substitute
 
 **The price.** One false slice of a share spoils most shards, so a cheater forces the fallback. He is named only if he also signs a false shard.
 
+Calculated from the unit costs for 4,000,000 ballots, the fallback added about 17 s, or 22 s if a false signed shard wastes one combination. Of that, 2.6 s were a timeout that ran although the replica knew
+of the false slice. It now asks for its signed shard at once (`SlicedDecryptionTest#falseSliceOfACombinerCostsNoTimeout`), which leaves about 14 or 19 s. **None of this is measured:** in two attempts to time a
+scenario of 230,000 voters before and after the change, every run with the fault exceeded a limit that was too short even for a run without it.
+
+A second round of slices would cost about 4 s (calculated): the replica finds the false slices with aggregate shares, and other combiners repeat them from shares with a proof for each slice. It is not built, because its
+result would precede the signed shards, and those alone name a cheater on the board.
+
 **Wrong guesses.** That the replicas' cores were the bound: their links alone need 4.5 s, and no share may leave before the seal. That the first slice always arrives:
 a test whose shard had two slices, both with silent combiners, never hedged, so the replica now counts itself as a substitute. And takeovers first ran on a timer from
 the replica's own upload, so during a view change all seven would have submitted all seven shards.
