@@ -34,7 +34,8 @@ SAMPLE_INTERVAL_SECONDS = 0.5
 DOWNLOAD_TIMEOUT_SECONDS = 1800
 # The driver also audits. Its heap grows only with its live data, so that nodes can share its machine.
 DRIVER_JAVA_OPTIONS = (
-    "-Xmn1g -XX:+UnlockExperimentalVMOptions -XX:G1ExpandByPercentOfAvailable=0 -XX:MinHeapFreeRatio=10"
+    "-Xmn1g -XX:+UnlockExperimentalVMOptions -XX:G1ExpandByPercentOfAvailable=0"
+    " -XX:MinHeapFreeRatio=10 -XX:MaxHeapFreeRatio=25"
 )
 DRIVER_BASE_HEAP_BYTES = 8 * 2**30
 DRIVER_HEAP_BYTES_PER_VOTER = 400
