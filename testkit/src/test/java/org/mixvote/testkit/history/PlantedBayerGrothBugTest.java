@@ -53,6 +53,7 @@ class PlantedBayerGrothBugTest {
         .containsOnly("factors_reused");
     assertThat(report.required("promise_violations").findValuesAsText("message"))
         .doesNotHaveDuplicates()
+        .allMatch(message -> message.matches("mixer-[01]: .*"))
         .anyMatch(message -> message.startsWith("mixer-0: "));
     assertThat(report.required("audit_verified").asBoolean()).isTrue();
   }
