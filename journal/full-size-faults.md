@@ -59,3 +59,29 @@ In the cascade, the median mixer computed for 61% of its cores' time, spent 8% i
 6 to 8 shuffles at the seal, and decryption did without them. The forecast was 30% too late until they began. With the 5.8 s a step and 10 s of decryption that family 26 had without faults, the count would take about 340 s (calculated).
 
 ## Three failing mixers and the leader
+
+`5ee886af` ran once, again with AVX2 only. **Close-to-tally was 531 s; the goal of 300 s is missed.** The tally was exact, no receipt was missing, and the audit by URL verified the election in about 425 s.
+The restarted mixer shuffled, the cheater was named, and three replicas shuffled. The median trustee's CPU time alone is 350 s on these machines. The median step took 10.8 s, against 8.7 s in the run above; that difference is not explained.
+
+| Fault | Seconds | Why |
+| --- | --- | --- |
+| The leader died at 23 s | About 4 | |
+| A mixer restarted with an empty disk | 0 | It followed the board 61 s after the kill, instead of 165 s, long before its turn |
+| A mixer cheated | 48 without an accepted step, and about 10 to fill the pipeline again | Two replicas rejected it after 10 s, and the third after 36 s. Three later steps were voided |
+| A mixer was killed | 13 | Its successor had already computed its own shuffle, and needed 6 s where a start from nothing took 19 |
+| Three replicas shuffled | 56, with the wait for their `Ready` | |
+
+| Phase, in seconds from the close | Half | 90% | Last |
+| --- | --- | --- | --- |
+| Input decoded | 4.2 | 5.1 | 78.9, the restarted mixer |
+| All 42 shuffles verified | 501.6 | 502.6 | 509.1 |
+| Slices combined | 525.3 | 528.5 | 528.8 |
+
+In the cascade, the median mixer computed for 62% of its cores' time, spent 7% in the kernel and tunnel, and idled for 29%. Mixers had at most 5.0 GiB resident, and replicas 5.8. At 25,000 casts a second, the p99 was 12 s.
+
+**What stands in the way.** Cores, on these machines. On family 26 the faults would cost about 80 s (calculated), so 300 s also needs a count of 220 s without faults.
+
+**Not tried.** A replica could close its run as soon as another logs a negative verdict, which would have saved about 25 s. A faulty replica could then force every run to one step, at a cost that is not measured.
+Replicas could send ahead of their leases, as mixers do.
+
+**Not measured.** What re-encrypting in the order of arrival gains by itself. No count without faults has run since, and none on the processors of the earlier runs with AVX-512.

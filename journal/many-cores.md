@@ -1,7 +1,23 @@
 # The count on 32 cores
 
-**Problem.** Shuffling, proving, verifying and decrypting should run 24 times as fast on 32 cores as on one. **That figure is not measured.** The only machine with 32 vCPUs
-had a load of 38 to 95 from other work throughout.
+**Problem.** Shuffling, proving, verifying and decrypting should run 24 times as fast on 32 cores as on one. **They run 16 to 20 times as fast,** on a machine whose ceiling is 25.
+
+## Result
+
+`ProverBenchmark` on 32 otherwise idle Zen 5 vCPUs, in wall microseconds a ballot. The 32 threads' figure at 4,000,000 is the median of three steps, and the others are one step each.
+
+| Phases | 4,000,000 on one vCPU | On 32 | Speed-up | 40,000,000 on 32 |
+| --- | --- | --- | --- | --- |
+| Ceiling | 3.545 | 0.141 | 25.1 | 0.131 |
+| Factors, re-encryption and encoding | 3.442 | 0.189 | 18.2 | 0.190 |
+| Masks, block sums and proof | 6.905 | 0.345 | 20.0 | 0.378 |
+| Decoding and verification | 3.363 | 0.190 | 17.7 | 0.187 |
+| Decryption share | 9.111 | 0.554 | 16.4 | 0.554 |
+
+Except in encoding, 22 to 30 threads are runnable in these phases, but each needs 1.2 to 1.8 times the CPU time that it needs alone. The vCPUs probably share cores. Ten times the ballots take at most 11.0 times as long here, so
+the 14- and 15-fold growth in [the national run](national-run.md) does not come from these loops alone.
+
+While the changes below were made, the machine had a load of 38 to 95 from other work.
 
 ## Method
 
