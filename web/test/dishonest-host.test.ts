@@ -1,4 +1,4 @@
-/** A known issue: a browser runs whatever the page's host serves. See journal/page-host-trust.md. */
+/** A known issue: a browser runs whatever the page's host serves. See journal/decisions/page-host-trust.md. */
 import assert from "node:assert/strict";
 import { readFile } from "node:fs/promises";
 import { test } from "node:test";

@@ -37,7 +37,9 @@ import org.mixvote.tlog.checkpoint.CertifiedCheckpoint;
 
 /** Verifies ever longer prefixes of one log, each entry and each proof once. Not thread-safe. */
 final class PrefixVerifier {
-  /** Each further batch costs about a third of one trustee's proofs; see journal/audit.md. */
+  /**
+   * Each further batch costs about a third of one trustee's proofs; see journal/decisions/audit.md.
+   */
   private static final int TRUSTEES_PER_SAVED_BATCH = 8;
 
   private final LogIdentity identity;

@@ -9,7 +9,8 @@ import org.mixvote.transport.http.HttpEndpoint;
 
 /**
  * Initializes a client's libraries on other cores while the arguments are parsed. Loading classes
- * is most of a short command's time (journal/command-start-up.md). It opens no connection.
+ * is most of a short command's time (journal/decisions/command-start-up.md). It opens no
+ * connection.
  */
 final class ClientPreloader {
   private ClientPreloader() {}

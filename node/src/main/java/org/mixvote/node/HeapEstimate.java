@@ -17,7 +17,7 @@ public final class HeapEstimate {
 
   /**
    * The state and two decoded lists, with a mixer's prover or a replica's third list
-   * (journal/node-memory.md).
+   * (journal/decisions/node-memory.md).
    */
   private static final long BYTES_PER_VOTER = 750;
 

@@ -11,7 +11,10 @@ import java.util.Map;
 final class QrCodes {
   private static final int QUIET_ZONE_MODULE_COUNT = 4;
 
-  /** Scoring all eight masks is slow, and gains nothing on these links: journal/voter-list.md. */
+  /**
+   * Scoring all eight masks is slow, and gains nothing on these links:
+   * journal/decisions/voter-list.md.
+   */
   private static final int MASK_PATTERN = 4;
 
   private QrCodes() {}

@@ -14,7 +14,7 @@ import org.mixvote.board.state.StateMachine;
 /**
  * Decides when a leader proposes. Each block costs every replica the same signatures, messages and
  * fsyncs, so when congestion makes heights slow, the leader pauses between them and the blocks grow
- * (journal/casting.md).
+ * (journal/decisions/casting.md).
  */
 final class BlockPacer {
   private static final int PAUSE_PER_EXCESS_DURATION = 3;

@@ -8,7 +8,7 @@ import org.mixvote.board.message.EntryBatch;
 
 /**
  * Judges the leader of round 0 by how long valid entries wait after this replica has sent them to
- * it, against what a quorum's disks and links allow (journal/slow-leaders.md).
+ * it, against what a quorum's disks and links allow (journal/decisions/slow-leaders.md).
  */
 public final class LeaderMonitor {
   /** An entry waits for the height in progress and for its own; the third is the margin. */

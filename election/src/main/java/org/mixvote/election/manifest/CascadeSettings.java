@@ -26,7 +26,7 @@ public record CascadeSettings(
 
   /**
    * 1.5 times the 59 s step of the minimum machine when its predecessor and relays withhold
-   * everything (journal/lease-allowance.md).
+   * everything (journal/decisions/lease-allowance.md).
    */
   private static final long MINIMUM_ALLOWANCE_MS = 90_000;
 

@@ -44,7 +44,8 @@ final class FloatingProductKernels implements ProductKernels {
 
   /**
    * Writes a^2 minus {@code subtrahendRows}. Two passes have shorter dependency chains than one; a
-   * multiplication would lose that gain by loading its operands again (journal/field-kernels.md).
+   * multiplication would lose that gain by loading its operands again
+   * (journal/decisions/field-kernels.md).
    */
   @Override
   public void writeSquare(String... subtrahendRows) {

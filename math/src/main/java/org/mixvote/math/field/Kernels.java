@@ -9,7 +9,7 @@ import java.util.stream.Stream;
 /**
  * The kernels behind {@link Rows}, with their fallbacks. A kernel's threshold is about the number
  * of calls after which its fallback has lost as much time as compiling costs
- * (journal/kernel-warm-up.md).
+ * (journal/decisions/kernel-warm-up.md).
  */
 final class Kernels {
   static final TieredKernel MULTIPLY = createKernel(Operation.MULTIPLY, 1 << 18);

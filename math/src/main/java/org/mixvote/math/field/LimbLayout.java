@@ -2,7 +2,7 @@ package org.mixvote.math.field;
 
 /**
  * The two representations of an element in {@link Rows}, with their generated kernels. Limbs are
- * signed, and all bounds are magnitudes. journal/field-kernels.md compares them.
+ * signed, and all bounds are magnitudes. journal/decisions/field-kernels.md compares them.
  */
 enum LimbLayout {
   /**

@@ -37,8 +37,8 @@ public record ClusterSizing(
   /**
    * In a short run every JVM would spend a third of its time compiling the same code. These options
    * make compilation cheaper, and reserve the optimizing compiler for arithmetic, ciphers and
-   * hashes (journal/rehearsal-start-up.md). Calls stay profiled: without their counts, C2 can
-   * compile a vector kernel that boxes.
+   * hashes (journal/decisions/rehearsal-start-up.md). Calls stay profiled: without their counts, C2
+   * can compile a vector kernel that boxes.
    */
   private static final List<String> SHORT_RUN_OPTIONS =
       List.of(

@@ -19,7 +19,7 @@ public final class CompilerDirectives {
 
   /**
    * For a short run, reserves this whole process's optimizing compiler for arithmetic and hashes
-   * (journal/rehearsal-start-up.md).
+   * (journal/decisions/rehearsal-start-up.md).
    */
   public static void restrictForShortRun(ClusterSizing sizing) throws IOException {
     if (!sizing.isShortRun()) {

@@ -38,7 +38,7 @@ public final class BoardClients implements AutoCloseable {
    */
   private static final int EVENT_LOOP_COUNT = (Runtime.getRuntime().availableProcessors() / 2) | 1;
 
-  /** Casts need one event loop for about 12,000 a second (journal/national-run.md). */
+  /** Casts need one event loop for about 12,000 a second (journal/decisions/national-run.md). */
   private static final int MAXIMUM_CONNECTION_COUNT = 4;
 
   private static final int MAXIMUM_IN_FLIGHT_COUNT = 32_768;

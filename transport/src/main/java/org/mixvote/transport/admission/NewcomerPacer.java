@@ -19,7 +19,7 @@ import org.slf4j.LoggerFactory;
 final class NewcomerPacer {
   private static final Logger LOGGER = LoggerFactory.getLogger(NewcomerPacer.class);
 
-  /** Measured on replicas that do not host the page; see journal/voter-overload.md. */
+  /** Measured on replicas that do not host the page; see journal/decisions/voter-overload.md. */
   private static final double VOTER_COST_FACTOR = 12;
 
   private static final long WINDOW_NANOS = Duration.ofSeconds(10).toNanos();

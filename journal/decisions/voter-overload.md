@@ -99,7 +99,7 @@ Binding one source address made `bind` the bottleneck, so on loopback each brows
 **Question.** Do seven replicas of 8 cores carry 10,000 voters a second across real links, and do 2-core replicas keep their throughput at twice their capacity?
 One machine cannot say: the replicas alone have 56 cores, the generators and page hosts need 50 more, and 100,000 open connections need several hosts' descriptors.
 
-**Method.** Two clusters of 41 and 52 VMs; [the manual](../docs/performance.md#browsers) has the figures. Each held one election on 8-core replicas and one on 2-core ones.
+**Method.** Two clusters of 41 and 52 VMs; [the manual](../../docs/performance.md#browsers) has the figures. Each held one election on 8-core replicas and one on 2-core ones.
 All had AVX-512; some of cluster 2 lacked `avx_vnni` and `avx512_vp2intersect`, and lost up to 260 s to other guests in their first 5 minutes. The same 2,500 voters had a cast p99 of 372 ms on one and 634 on the other.
 
 **The office hosts the page,** on nginx with the supplied configuration: 45 KB for 10,000 voters a second is 3.6 Gbit/s, half of all the replicas' links. The hosts share one name, and a refused connection leads to the next.
@@ -187,7 +187,7 @@ For the last row a temporary build scored the last byte of an address, which a b
 **Question.** Do real replicas, each with its own queue and clock, admit the same newcomers, so that the old page keeps its throughput? One machine cannot say: its one replica stood for all seven, and so agreed with itself.
 And do 10,000 voters or checks a second, and 200,000 watchers, meet their goals once the pacer follows the utilization, watchers poll more rarely and the generators keep up? Those need 56 cores for the replicas and 120 for the load.
 
-**Method.** 55 VMs with 228 vCPUs for 25 minutes, about 82 core-hours; all lacked `avx_vnni`. [The manual](../docs/performance.md#browsers) has the figures. The base load's cast p99 was 708 ms, against 372 on cluster 1.
+**Method.** 55 VMs with 228 vCPUs for 25 minutes, about 82 core-hours; all lacked `avx_vnni`. [The manual](../../docs/performance.md#browsers) has the figures. The base load's cast p99 was 708 ms, against 372 on cluster 1.
 Both logs passed the check, with 1,841,739 and 652,519 acknowledged ballots. The failover and the slow replicas were not repeated.
 
 | Goal | Verdict |

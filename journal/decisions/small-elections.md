@@ -52,7 +52,7 @@ That `CastingWarmUp`, which demos skip, would lower the p99: on these cores it w
 ## Where the time goes
 
 **Method.** The nodes' step logs and the clients' history, on an idle VM of 32 vCPUs (family 25, AVX2). Medians of three alternating runs, in seconds; the runs are in
-[the manual](../docs/performance.md#demos). The earlier 7.6 and 19.5 s were mostly the host's noise: on a calm Zen 5 machine, `09a546b2` took 5.0 and 10.8 s in one run each.
+[the manual](../../docs/performance.md#demos). The earlier 7.6 and 19.5 s were mostly the host's noise: on a calm Zen 5 machine, `09a546b2` took 5.0 and 10.8 s in one run each.
 
 | Phase | 10,000: `240f5e81` | `877b7c96` | 100,000: `240f5e81` | `877b7c96` |
 | --- | --- | --- | --- | --- |

@@ -1,7 +1,7 @@
 # Five scenarios that had failed on 4 cores
 
-**Found by** the scenario suite, one run each, and [recorded](version-2-runs.md) without a diagnosis. They were repeated unchanged, each pinned to 4 cores
-of a shared VM, once before and once after the fixes for [rejected entries](deferred-entries.md), [timeouts](stale-fsync-estimate.md) and [handshakes](handshake-bytes.md).
+**Found by** the scenario suite, one run each, and [recorded](../../decisions/version-2-runs.md) without a diagnosis. They were repeated unchanged, each pinned to 4 cores
+of a shared VM, once before and once after the fixes for [rejected entries](../board/deferred-entries.md), [timeouts](../board/stale-fsync-estimate.md) and [handshakes](../network/handshake-bytes.md).
 
 | Scenario | Before | After |
 | --- | --- | --- |

@@ -31,7 +31,7 @@ turn was omitted, which the previous release let shuffle. Extensions now end aft
 (`extensionLeavesHalfOfADeadlineToAMixerWithOnlyASecondTurn`; in the tester's case on processes, all five mixers then shuffled). Ending them at once would let a colluder's waiver remove a slow holder.
 A staller can still use up that half, so a version 2 deadline remains a way to omit a mixer.
 
-**Open.** Links below 2 Mbit/s needed [another fix](slow-link-transfers.md). The existing scenarios' stallers send no
+**Open.** Links below 2 Mbit/s needed [another fix](../network/slow-link-transfers.md). The existing scenarios' stallers send no
 heartbeats, so no run on processes exhausts the budget.
 
 **Tests.** `OverdueDutyTest`, `MixerExtensionsTest`, `SlowMixerCoalitionTest` (honest steps of up to 500 s), `TransferWindowTest`; the scenarios

@@ -17,7 +17,7 @@ The first plan was for `restore` to mark the disk as old. An operator who copied
 rolled-back replica that believes itself intact, so `backup` marks the snapshot before it hashes the files.
 
 Backup takes about three times as long as `cp` and `sync` of the same files, and restore twice
-([figures](../docs/operations.md#backup-and-restore)). Both start a JVM and sync each of 2,100 files and its directory, and backup
+([figures](../../docs/operations.md#backup-and-restore)). Both start a JVM and sync each of 2,100 files and its directory, and backup
 also reads the database's checksums twice. Neither is on a critical path, so this was left.
 
 ## New addresses and certificates

@@ -25,4 +25,4 @@ From one address, 271 and 50 handshakes of 4 s failed for 3,000 voters, and nobo
 The fix stays, because the collapse needed no attacker.
 `HandshakeLimitTest#stalledHandshakesAreEvictedBeforeThoseOfVoters` and `#slowHandshakeSurvivesAFloodFromManyNetworks` show both cases, and are expected to fail.
 
-**Since then,** [admission](voter-overload.md) tells silent connections from started handshakes, and both tests pass. The run with a pause was not repeated.
+**Since then,** [admission](../../decisions/voter-overload.md) tells silent connections from started handshakes, and both tests pass. The run with a pause was not repeated.

@@ -36,10 +36,10 @@ requests, to 600 voters a second from random networks. It evicted idle connectio
 The second row has the earlier symptoms: EOF and broken pipes, voters who give up at the page, and a replica that is over half idle. 48,647 of its failures were in the
 handshake. A starved generator delays every handshake at once. They fill the table of unfinished ones, which then closes each before the generator has finished it, and retries keep it full.
 So a starved generator can cause the symptoms; whether it did in the large run is unknown, and retries can themselves cause its lag.
-The guess that independent browsers would need handshakes of 2 s ignored retries: [one pause of the replica sufficed](handshake-collapse.md).
+The guess that independent browsers would need handshakes of 2 s ignored retries: [one pause of the replica sufficed](../bugs/network/handshake-collapse.md).
 With a lag of at most 27 ms, 300 whole voters a second on one replica also lost 3,370 connections, to `handshake_queue` and `connection_limit`. All 12,000 got receipts.
 
-The guess that eviction closes new connections was wrong for random networks, but [right for a carrier's NAT](carrier-eviction.md), which the generator had not modelled.
+The guess that eviction closes new connections was wrong for random networks, but [right for a carrier's NAT](../bugs/network/carrier-eviction.md), which the generator had not modelled.
 A first attempt with six cold replicas on 2 cores showed only their saturation. No run had network delay.
 
 With the eviction fix and a tenth of the voters behind carriers, seven saturated replicas on 5 cores took up to 150 whole voters a second. All 6,300 got a receipt and were counted; 332 requests needed a retry.

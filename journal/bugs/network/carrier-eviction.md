@@ -1,6 +1,6 @@
 # A full listener closed the new connections of voters behind a carrier's NAT
 
-**Found by** a review (model) of the eviction rule, during the search for [lost connections at the peak](peak-connection-rate.md).
+**Found by** a review (model) of the eviction rule, during the search for [lost connections at the peak](../../decisions/peak-connection-rate.md).
 
 **Run.** One replica with 3 cores and 5,000 descriptors, which allow 2,864 connections, served 600 page loads a second, each on a new TLS connection that stayed open.
 A tenth came from two /24 networks with 16 addresses each. Chromium loaded the real page from one of those addresses. Each figure is from one run of 30 s.

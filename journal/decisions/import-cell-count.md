@@ -1,6 +1,6 @@
 # A row needs the header's cell count
 
-- **Problem.** Two statistical detectors decided whether a row with another cell count was shifted. After [three regressions](import-row-structure.md) they still missed
+- **Problem.** Two statistical detectors decided whether a row with another cell count was shifted. After [three regressions](../bugs/office/import-row-structure.md) they still missed
   275 of 5,130 changed envelopes, and some texts are both a clean and a damaged list.
 - **Chosen.** Every such row is rejected, and `--allow-short-rows` accepts exports that omit empty cells. Six classes with 836 lines are deleted; they are in `240f5e81`.
   On the generated lists that keep their empty cells, every damaged row is rejected at every share of damage.

@@ -8,7 +8,7 @@
 | `forty-mixers-power-loss` | Failed on 7: they voted 15 s late | Passed |
 | `forty-mixers-faulty-relays-version-4` | Not run | Passed |
 
-Both failures have [the known symptom](starved-scenarios.md), and nothing hung. They were later than before, and whether a replica now needs more CPU time to start was not measured.
+Both failures have [the known symptom](../bugs/testing/starved-scenarios.md), and nothing hung. They were later than before, and whether a replica now needs more CPU time to start was not measured.
 
 **Wrong guess.** That a scenario which still passes still tests something. With the faster proof, the mixer of `mixer-needs-longer-than-both-turns` shuffled in spite of its full disk,
 and two other scenarios no longer reached the binding of generations. A reviewer (model) found that. These three now use version 3, and have copies for version 4.

@@ -11,7 +11,7 @@ log, so the first guess, a missing checkpoint, was wrong.
 **The released code** has no such file, but had the same mistake: its status reported the outcome before the checkpoint that serves it was certified and fsynced.
 With the checkpoint taken away, a restarted replica showed the result and answered no voter.
 
-**Fix.** The status withholds the outcome until that checkpoint is durable ([receipt-checks-after-the-outcome.md](receipt-checks-after-the-outcome.md)). On real
+**Fix.** The status withholds the outcome until that checkpoint is durable ([receipt-checks-after-the-outcome.md](../client/receipt-checks-after-the-outcome.md)). On real
 processes, seven replicas and four mixers got SIGKILL as soon as the first replica reported the result. That replica then started alone 10 times, and with two
 others 10 times. All 20 receipt checks said `counted`. SIGKILL keeps unsynced writes, so only `CheckpointCertifierTest` covers the fsync.
 

@@ -26,7 +26,7 @@ We are about 50 and 35 ms above that: three proof checks, three fsyncs a height,
 
 The leader sends six copies of 269 bytes, so 1 Gbit/s carries 77,000 ballots/s. The board saturated at about 31,000; we did not
 establish whether the board or the single generator was the limit. Current figures are in
-[docs/performance.md](../docs/performance.md).
+[docs/performance.md](../../docs/performance.md).
 
 ## Changes
 

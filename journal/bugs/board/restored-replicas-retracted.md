@@ -9,7 +9,7 @@ between signing and certification. Before the outcome, a replica that awaited it
 
 **Fix.** A replica signs a log size only while it votes, and only that of its whole log. That also excludes a disk that was copied back without
 `restore`, while too few peers run to show its age. After the outcome it answers with a final credential statement instead, which proves
-that no ballot follows and retracts nothing. The receipt itself is checked as in [receipt-checks-after-the-outcome.md](receipt-checks-after-the-outcome.md).
+that no ballot follows and retracts nothing. The receipt itself is checked as in [receipt-checks-after-the-outcome.md](../client/receipt-checks-after-the-outcome.md).
 
 Refusing all statements from a stale disk was rejected: restored replicas could then never check a receipt, although their final state cannot be stale.
 

@@ -141,5 +141,5 @@ cores, and over 6,000 afterwards. The run does not separate those causes.
   from the quorum's return, and only `partition-at-peak-load` checks it.
 - The accusations of `forty-mixers-power-loss` preceded the result. Only `DecryptionDutyTest` forces one to follow it.
 - Byzantine replicas forge consensus messages only in the simulator. As processes they stall, and cheat as trustees.
-- No committed scenario has a connection that dies silently: that needs two machines ([runs](dead-connections.md)).
+- No committed scenario has a connection that dies silently: that needs two machines ([runs](../bugs/network/dead-connections.md)).
 - This check should be repeated after later changes to the servers.

@@ -22,4 +22,4 @@ A peer's alarm takes effect with the next probe, within about 4 s.
 
 **Tests.** `ForkAlarmTest`.
 
-The stored state was at first [invisible, and missing from backups](invisible-reported-fork.md).
+The stored state was at first [invisible, and missing from backups](../operations/invisible-reported-fork.md).
