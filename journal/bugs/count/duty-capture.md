@@ -11,7 +11,7 @@ calculation, it could hold those threads for 14 to 45 minutes at 4,000,000 ballo
 | Fail an unlogged read at the relay's first failure | Not built. An honest holder that only the replicas can reach would make every trustee discard its decoded chunks |
 | Wait for the end of the lease; then read from the replicas if the blob is logged, and fail otherwise | Chosen. A logged blob has f + 1 honest copies |
 
-A list of every shared resource, now in `docs/trustees.md`, showed more of the same kind:
+A list of every shared resource, now in `design/trustees.md`, showed more of the same kind:
 
 | Fault | Change | Test; does it fail on the old code? |
 | --- | --- | --- |

@@ -27,6 +27,7 @@ class DepositCommandTest {
     deposit = root.resolve("deposit");
     Path release = Files.createDirectory(root.resolve("release"));
     Directories.copyDirectory(Path.of("../docs"), release.resolve("docs"));
+    Directories.copyDirectory(Path.of("../design"), release.resolve("design"));
     Files.copy(Path.of("../LICENSE"), release.resolve("LICENSE"));
     Files.writeString(Files.createDirectory(release.resolve("web")).resolve("verify.mjs"), "// 1");
     Files.writeString(root.resolve("Urkunde-1.pdf"), "signed");
@@ -47,6 +48,7 @@ class DepositCommandTest {
             "verify.mjs",
             "result/certificate-en.html",
             "docs/specification/shuffle.md",
+            "design/trustees.md",
             "attachments/Urkunde-1.pdf")
         .doesNotContain("INCOMPLETE");
     assertThat(deposit.resolve("README.txt"))

@@ -16,6 +16,7 @@ import org.mixvote.election.participant.KeyFile;
 /** The files that a deposit copies: the release's manual, licence and verifier, and attachments. */
 public final class DepositSources {
   static final String DOCS_DIRECTORY_NAME = "docs";
+  static final String DESIGN_DIRECTORY_NAME = "design";
   static final String ATTACHMENTS_DIRECTORY_NAME = "attachments";
 
   /** A line of SHA256SUMS would have to escape these. */
@@ -29,11 +30,12 @@ public final class DepositSources {
   public static DepositSources findFiles(Path releaseDirectory, List<Path> attachments)
       throws IOException {
     DepositSources sources = new DepositSources();
-    Path docsDirectory = releaseDirectory.resolve(DOCS_DIRECTORY_NAME);
-    requireFile(docsDirectory.resolve("specification.md"));
-    Path realDocsDirectory = docsDirectory.toRealPath();
-    for (Path file : Directories.listFiles(realDocsDirectory)) {
-      sources.addFile(DOCS_DIRECTORY_NAME + "/" + realDocsDirectory.relativize(file), file);
+    requireFile(releaseDirectory.resolve(DOCS_DIRECTORY_NAME).resolve("specification.md"));
+    for (String name : List.of(DOCS_DIRECTORY_NAME, DESIGN_DIRECTORY_NAME)) {
+      Path realDirectory = releaseDirectory.resolve(name).toRealPath();
+      for (Path file : Directories.listFiles(realDirectory)) {
+        sources.addFile(name + "/" + realDirectory.relativize(file), file);
+      }
     }
     Path builtVerifier = releaseDirectory.resolve("web/dist/verify.mjs");
     sources.addFile(

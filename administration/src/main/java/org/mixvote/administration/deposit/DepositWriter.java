@@ -95,6 +95,7 @@ public record DepositWriter(
         Stream.of(
                 RESULT_DIRECTORY_NAME,
                 DepositSources.DOCS_DIRECTORY_NAME,
+                DepositSources.DESIGN_DIRECTORY_NAME,
                 DepositSources.ATTACHMENTS_DIRECTORY_NAME)
             .map(directory::resolve)
             .toList();

@@ -13,7 +13,7 @@ import org.mixvote.testkit.history.format.Tally;
 import org.mixvote.testkit.history.format.Trustee;
 
 /**
- * Checks a recorded run against the promises in docs/promises.md. This package is written from
+ * Checks a recorded run against the promises in design/promises.md. This package is written from
  * docs/specification and uses no other mixvote code, so it does not inherit the servers' bugs.
  */
 public final class HistoryChecker {
