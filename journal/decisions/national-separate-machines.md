@@ -23,4 +23,6 @@ Casting held the offered 25,000 ballots a second up to 15,400,000 entries, with 
 In the cascade, the median mixer computed for 72% of its cores' time, spent 7% in the kernel and tunnel, and idled for 20%. The last three mixers were last because they had postponed verification until their own step.
 The memory budget of 1 GiB and 1,000 bytes a voter is 14.0 GiB here. A replica's directory had 19.2 GB.
 
-**Open.** In the leases that were inspected, receivers skipped most relays at least once, although all were healthy. The lag limit of 2 s does not grow with a stripe's length, which is the likely cause. The transfers still ran at 80% of the link.
+**Open.** In the leases that were inspected, receivers skipped most relays at least once, although all were healthy. The transfers still ran at 80% of the link.
+**Wrong guess:** that the lag limit, which does not grow with a stripe's length, is the cause. All 787 skips in the logs were single requests that exceeded the hedge delay, and such a relay returns with its late response.
+The runs with 4,000,000 ballots and faults had 689 and 763 skips, of which one was for lag. Why a healthy relay needs over 2 s for a chunk is not measured; the cores were saturated.

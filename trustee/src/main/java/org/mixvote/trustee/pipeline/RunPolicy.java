@@ -1,6 +1,10 @@
 package org.mixvote.trustee.pipeline;
 
 import java.util.List;
+import java.util.Set;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.mixvote.election.entry.Logged;
 import org.mixvote.election.entry.ShuffleMessage;
 import org.mixvote.election.participant.TrusteeId;
 import org.mixvote.election.state.ElectionSnapshot;
@@ -34,13 +38,38 @@ public record RunPolicy(TrusteeId self) {
       return true;
     }
     // After a restart, the log can have this replica's verdict on a later step only.
-    if (shuffles.subList(0, index + 1).stream().noneMatch(review -> review.awaitsVerdict(self))) {
+    List<Review<ShuffleMessage>> awaited =
+        shuffles.subList(0, index + 1).stream()
+            .filter(review -> review.awaitsVerdict(self))
+            .toList();
+    if (awaited.isEmpty()) {
       return false;
     }
     long timeoutMs = cascade.getInput().getBallotCount() / BALLOTS_PER_TIMEOUT_SECOND * 1000L;
     return (index + self.index()) % VERDICT_RUN_LENGTH == 0
         || hasStalled(cascade, last)
+        || awaited.stream().anyMatch(review -> hasCredibleRejection(shuffles, review))
         || (!hasSuccessor && snapshot.clock().timeMs() - last.entry().timeMs() >= timeoutMs);
+  }
+
+  /**
+   * Every step after a false shuffle is wasted, so one rejection makes the others check at once. A
+   * replica that has rejected an accepted shuffle is ignored: it cannot shorten every run.
+   */
+  private static boolean hasCredibleRejection(
+      List<Review<ShuffleMessage>> shuffles, Review<ShuffleMessage> shuffle) {
+    Set<TrusteeId> refutedReplicas =
+        shuffles.stream()
+            .filter(Review::isAccepted)
+            .flatMap(RunPolicy::streamRejectingReplicas)
+            .collect(Collectors.toSet());
+    return streamRejectingReplicas(shuffle).anyMatch(replica -> !refutedReplicas.contains(replica));
+  }
+
+  private static Stream<TrusteeId> streamRejectingReplicas(Review<ShuffleMessage> shuffle) {
+    return shuffle.verdicts().stream()
+        .filter(verdict -> !verdict.message().isAcceptance())
+        .map(Logged::author);
   }
 
   /**

@@ -58,6 +58,36 @@ class MergedRunTest extends RunFixture {
   }
 
   @Test
+  void replicaClosesItsRunOnceAnotherHasRejectedOneOfItsSteps() {
+    CascadePipeline replica = createPipeline(ofReplica(1));
+    Review<ShuffleMessage> invalid = postShuffle(ProvingTrustees::dropFirstBallot);
+    postValidShuffle();
+    assertThat(processShuffle(replica, invalid)).isEqualTo(StepStatus.DEFERRED);
+
+    driver.postMessage(ofReplica(0), invalid.createVerdict(Optional.of("list.sum")));
+
+    assertThat(processShuffle(replica, invalid)).isEqualTo(StepStatus.CHECKED);
+    assertThat(findFailedCheck(replica, invalid)).contains("list.sum");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"2, true", "3, false"})
+  void rejectionClosesNoRunIfItsAuthorHasRejectedAnAcceptedShuffle(int authorIndex, boolean isDue) {
+    Review<ShuffleMessage> first = postValidShuffle();
+    driver.postMessage(ofReplica(3), first.createVerdict(Optional.of("list.sum")));
+    driver.decideReview(first, true);
+    postValidShuffle();
+    postValidShuffle();
+    driver.postMessage(
+        ofReplica(authorIndex),
+        driver.getCascade().getShuffles().get(1).createVerdict(Optional.of("list.sum")));
+    Review<ShuffleMessage> second = driver.getCascade().getShuffles().get(1);
+
+    assertThat(new RunPolicy(ofReplica(1)).isRunDue(driver.getSnapshot(), second, 1))
+        .isEqualTo(isDue);
+  }
+
+  @Test
   void rejectedStepCostsTheEarlierStepsOfItsRunNoSecondPass() {
     List<Review<ShuffleMessage>> earlier = acceptShuffles(3);
     Review<ShuffleMessage> invalid = postShuffle(ProvingTrustees::dropFirstBallot);
