@@ -159,6 +159,15 @@ public final class BlobStore {
     return hasFile(getChunkFile(descriptor, chunkIndex));
   }
 
+  /** Like {@link #hasAllFiles}, and also requires the dimensions in {@code reference}. */
+  public boolean hasBlob(BlobReference reference) throws IOException {
+    // No acknowledgement covers the dimensions, so the blob's author may have falsified them.
+    return findDescriptor(reference.id())
+        .filter(descriptor -> descriptor.getReference().equals(reference))
+        .filter(this::hasAllFiles)
+        .isPresent();
+  }
+
   /** Returns whether every file of the blob is present, without checking hashes. */
   public boolean hasAllFiles(BlobDescriptor descriptor) {
     return hasFile(getDescriptorFile(descriptor.getId()))

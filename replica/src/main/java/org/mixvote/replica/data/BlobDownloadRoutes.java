@@ -15,11 +15,11 @@ final class BlobDownloadRoutes {
   static final String CHUNK_PATTERN = "blob/:id/:chunk";
 
   private final BlobStore store;
-  private final BlobReplicator replicator;
+  private final BlobReconciler reconciler;
 
-  BlobDownloadRoutes(BlobStore store, BlobReplicator replicator) {
+  BlobDownloadRoutes(BlobStore store, BlobReconciler reconciler) {
     this.store = store;
-    this.replicator = replicator;
+    this.reconciler = reconciler;
   }
 
   static Hash getBlobId(Request request) {
@@ -58,7 +58,7 @@ final class BlobDownloadRoutes {
 
   /** The repair runs in the background, so that two replicas never wait for each other. */
   private HttpStatusException reportMissingFile(Hash blobId) {
-    return replicator.requestRepair(blobId)
+    return reconciler.requestRepair(blobId)
         ? new HttpStatusException(
             503, "replicating", "blob " + blobId + " is being copied from peers")
         : StaticResponses.createNotFound("blob " + blobId);

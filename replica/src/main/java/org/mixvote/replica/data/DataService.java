@@ -46,8 +46,7 @@ public final class DataService implements ReplicaBlobs, AutoCloseable {
   private final BlobRelay relay;
   private final HttpSliceExchange sliceExchange;
   private final BlobReader blobReader;
-  private final BlobReplicator replicator;
-  private final BlobCatchUp catchUp;
+  private final BlobReconciler reconciler;
   private final LogRoutes logRoutes;
   private final BlobDownloadRoutes downloadRoutes;
   private final BlobUploadRoutes uploadRoutes;
@@ -68,13 +67,11 @@ public final class DataService implements ReplicaBlobs, AutoCloseable {
     this.store = store;
     this.peers = peers;
     this.blobReader = new RepairingBlobReader(store, peers.getSource());
-    this.replicator = BlobReplicator.start(store, blobReader);
+    this.reconciler = BlobReconciler.start(state, store, blobReader);
     this.logRoutes = new LogRoutes(manifest, state.log(), state.readiness());
-    this.downloadRoutes = new BlobDownloadRoutes(store, replicator);
+    this.downloadRoutes = new BlobDownloadRoutes(store, reconciler);
     this.uploadRoutes = uploadRoutes;
     this.nodeCapacity = ReadCapacity.createNode(manifest.getTrustees().size());
-    replicator.addLoggedBlobs(state.snapshots().get().blobs());
-    this.catchUp = BlobCatchUp.start(state, this::hasLocalBlob);
   }
 
   /** Opens the blob store in {@code directory}, stores {@code roll} and starts replication. */
@@ -117,7 +114,7 @@ public final class DataService implements ReplicaBlobs, AutoCloseable {
 
   /** Answers waiting followers and schedules the replication of new blobs. Does not block. */
   public void recordCheckpoint(CertifiedCheckpoint checkpoint) {
-    replicator.addLoggedBlobs(state.snapshots().get().blobs());
+    reconciler.scheduleNewBlobs();
     relay.recordSnapshot(state.snapshots().get());
     logRoutes.recordCheckpoint(checkpoint);
   }
@@ -127,9 +124,9 @@ public final class DataService implements ReplicaBlobs, AutoCloseable {
     return reference -> relay.openBlob(reference, blobReader);
   }
 
-  /** Tells whether the {@link BlobCatchUp} is incomplete, or a logged blob cannot be copied. */
+  /** Tells whether logged blobs have yet to be copied after the start, or one cannot be copied. */
   public boolean lacksBlobs() {
-    return catchUp.lacksBlobs() || replicator.hasFailedBlobs();
+    return reconciler.lacksBlobs();
   }
 
   public Optional<IOException> findWriteFailure() {
@@ -173,13 +170,7 @@ public final class DataService implements ReplicaBlobs, AutoCloseable {
   @Override
   public boolean hasLocalBlob(BlobReference reference) {
     try {
-      // No acknowledgement covers the dimensions in the reference, so its author may have falsified
-      // them.
-      return store
-          .findDescriptor(reference.id())
-          .filter(descriptor -> descriptor.getReference().equals(reference))
-          .filter(store::hasAllFiles)
-          .isPresent();
+      return store.hasBlob(reference);
     } catch (IOException exception) {
       throw new UncheckedIOException(exception);
     }
@@ -195,8 +186,7 @@ public final class DataService implements ReplicaBlobs, AutoCloseable {
   public void close() {
     relay.close();
     sliceExchange.close();
-    catchUp.close();
-    replicator.close();
+    reconciler.close();
     peers.close();
     uploadRoutes.close();
     publicCapacity.executor().close();

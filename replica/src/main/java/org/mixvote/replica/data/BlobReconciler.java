@@ -2,6 +2,7 @@ package org.mixvote.replica.data;
 
 import java.io.IOException;
 import java.time.Duration;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -11,6 +12,7 @@ import java.util.concurrent.LinkedBlockingDeque;
 import java.util.concurrent.TimeUnit;
 import org.mixvote.board.blob.BlobStore;
 import org.mixvote.common.Hash;
+import org.mixvote.replica.data.DataService.LocalState;
 import org.mixvote.tlog.blob.Blob;
 import org.mixvote.tlog.blob.BlobReader;
 import org.mixvote.tlog.blob.BlobReference;
@@ -18,15 +20,17 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Completes the local copy of every blob that the log names. Each blob is read in full once after a
- * start, which also finds damage, and again whenever a download or a periodic check finds one of
- * its files missing.
+ * Completes the local copy of every blob that the log names, and reports whether one is missing.
+ * Each blob is read in full once after a start, which also finds damage, and again whenever a
+ * download or a periodic check finds one of its files missing.
  */
-final class BlobReplicator implements AutoCloseable {
-  private static final Logger LOGGER = LoggerFactory.getLogger(BlobReplicator.class);
+final class BlobReconciler implements AutoCloseable {
+  private static final Logger LOGGER = LoggerFactory.getLogger(BlobReconciler.class);
   private static final Duration RETRY_DELAY = Duration.ofSeconds(5);
   private static final Duration FILE_CHECK_INTERVAL = Duration.ofSeconds(10);
+  private static final Duration CATCH_UP_POLL_INTERVAL = Duration.ofMillis(200);
 
+  private final LocalState state;
   private final BlobStore store;
   private final BlobReader repairingReader;
   private final Map<Hash, BlobReference> loggedBlobs = new ConcurrentHashMap<>();
@@ -35,20 +39,35 @@ final class BlobReplicator implements AutoCloseable {
   private final Thread thread =
       Thread.ofPlatform().daemon().name("blob-replicator").unstarted(this::runUntilClosed);
 
-  private BlobReplicator(BlobStore store, BlobReader repairingReader) {
+  /** Checks only that files exist, so it does not wait for {@link #thread} to read them. */
+  private final Thread catchUpThread =
+      Thread.ofVirtual().name("blob-catch-up").unstarted(this::waitForCatchUp);
+
+  /**
+   * Whether the store has held every logged blob at some time since the replica caught up with the
+   * log. Until then others cannot rely on it. A later blob is logged only once a quorum stores it.
+   */
+  private volatile boolean hasCaughtUp;
+
+  private volatile boolean hasFoundMissingBlob;
+
+  private BlobReconciler(LocalState state, BlobStore store, BlobReader repairingReader) {
+    this.state = state;
     this.store = store;
     this.repairingReader = repairingReader;
   }
 
-  static BlobReplicator start(BlobStore store, BlobReader repairingReader) {
-    BlobReplicator replicator = new BlobReplicator(store, repairingReader);
-    replicator.thread.start();
-    return replicator;
+  static BlobReconciler start(LocalState state, BlobStore store, BlobReader repairingReader) {
+    BlobReconciler reconciler = new BlobReconciler(state, store, repairingReader);
+    reconciler.thread.start();
+    reconciler.scheduleNewBlobs();
+    reconciler.catchUpThread.start();
+    return reconciler;
   }
 
-  /** Schedules those of {@code blobs} that are new, the newest first. Does not block. */
-  void addLoggedBlobs(List<BlobReference> blobs) {
-    for (BlobReference reference : blobs) {
+  /** Schedules the blobs that were logged since the last call, the newest first. Does not block. */
+  void scheduleNewBlobs() {
+    for (BlobReference reference : state.snapshots().get().blobs()) {
       if (loggedBlobs.putIfAbsent(reference.id(), reference) == null) {
         queue.addFirst(reference);
       }
@@ -64,14 +83,37 @@ final class BlobReplicator implements AutoCloseable {
     return reference != null;
   }
 
-  /** Tells whether the latest attempt to complete some blob has failed. */
-  boolean hasFailedBlobs() {
-    return !failedBlobs.isEmpty();
+  /**
+   * Tells whether the catch-up is incomplete, or the latest attempt to complete a blob has failed.
+   * On a stalled board the catch-up cannot complete, so only a blob known to be missing counts.
+   */
+  boolean lacksBlobs() {
+    return (!hasCaughtUp && (hasFoundMissingBlob || state.readiness().getAsBoolean()))
+        || !failedBlobs.isEmpty();
   }
 
   @Override
   public void close() {
+    catchUpThread.interrupt();
     thread.interrupt();
+  }
+
+  private void waitForCatchUp() {
+    Set<BlobReference> storedBlobs = new HashSet<>();
+    try {
+      while (!hasCaughtUp) {
+        boolean hasWholeLog = state.readiness().getAsBoolean();
+        List<BlobReference> blobs = state.snapshots().get().blobs();
+        blobs.stream()
+            .takeWhile(blob -> storedBlobs.contains(blob) || !lacksFile(blob))
+            .forEach(storedBlobs::add);
+        hasFoundMissingBlob = !storedBlobs.containsAll(blobs);
+        hasCaughtUp = hasWholeLog && !hasFoundMissingBlob;
+        Thread.sleep(CATCH_UP_POLL_INTERVAL);
+      }
+    } catch (InterruptedException _) {
+      catchUpThread.interrupt();
+    }
   }
 
   private void runUntilClosed() {
@@ -102,13 +144,15 @@ final class BlobReplicator implements AutoCloseable {
       if (next != null) {
         return next;
       }
-      loggedBlobs.keySet().stream().filter(this::lacksFile).forEach(this::requestRepair);
+      loggedBlobs.values().stream()
+          .filter(this::lacksFile)
+          .forEach(blob -> requestRepair(blob.id()));
     }
   }
 
-  private boolean lacksFile(Hash blobId) {
+  private boolean lacksFile(BlobReference reference) {
     try {
-      return store.findDescriptor(blobId).filter(store::hasAllFiles).isEmpty();
+      return !store.hasBlob(reference);
     } catch (IOException | RuntimeException _) {
       return true;
     }
