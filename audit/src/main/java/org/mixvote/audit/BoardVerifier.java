@@ -16,7 +16,7 @@ import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import org.mixvote.audit.archive.ArchiveInventory;
 import org.mixvote.audit.source.BoardReader;
-import org.mixvote.audit.source.LogSelection;
+import org.mixvote.audit.source.LogTracker;
 import org.mixvote.audit.source.TiledLog;
 import org.mixvote.common.Hash;
 import org.mixvote.common.MalformedDataException;
@@ -147,8 +147,9 @@ public final class BoardVerifier {
   }
 
   private TiledLog followLog(Manifest manifest, PrefixVerifier verifier) throws IOException {
+    LogTracker tracker = new LogTracker(source, manifest.getLogIdentity(), _ -> false);
     while (true) {
-      TiledLog log = retrier.retryRead(() -> verifyNewestLog(manifest, verifier));
+      TiledLog log = retrier.retryRead(() -> verifyNewestLog(manifest, tracker, verifier));
       ElectionSnapshot snapshot = verifier.getSnapshot();
       String progress =
           "the phase is %s; so far, %s ballots are valid and %s%s"
@@ -167,11 +168,12 @@ public final class BoardVerifier {
     }
   }
 
-  private TiledLog verifyNewestLog(Manifest manifest, PrefixVerifier verifier) throws IOException {
+  private TiledLog verifyNewestLog(Manifest manifest, LogTracker tracker, PrefixVerifier verifier)
+      throws IOException {
     TiledLog log =
         recordCheck(
             "checkpoint",
-            () -> openLongestLog(manifest),
+            () -> openLongestLog(tracker),
             opened ->
                 "a quorum of replicas signed a log of %s entries with the root %s%s"
                     .formatted(
@@ -202,19 +204,9 @@ public final class BoardVerifier {
   }
 
   /** The copies that answer now may be behind one that answered earlier. */
-  private TiledLog openLongestLog(Manifest manifest) throws IOException {
-    LogSelection selection = source.selectLog(manifest.getLogIdentity());
-    sourceWarnings = selection.formatWarnings();
-    TiledLog log = selection.log();
-    if (longestLog != null
-        && longestLog.getCheckpoint().getSize() > log.getCheckpoint().getSize()) {
-      longestLog.requirePrefix(log.getCheckpoint());
-    } else {
-      if (longestLog != null) {
-        log.requirePrefix(longestLog.getCheckpoint());
-      }
-      longestLog = log;
-    }
+  private TiledLog openLongestLog(LogTracker tracker) throws IOException {
+    sourceWarnings = tracker.selectLog().formatWarnings();
+    longestLog = tracker.findLongestLog().orElseThrow();
     return longestLog;
   }
 

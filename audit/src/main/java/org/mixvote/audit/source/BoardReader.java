@@ -78,23 +78,15 @@ public abstract class BoardReader implements BlobReader {
    * @throws ForkException if the checkpoints of two copies conflict
    */
   public final LogSelection selectLog(LogIdentity identity) throws IOException {
-    return selectLog(identity, _ -> false);
+    return LogSelection.select(this, pollCandidates(identity, _ -> false));
   }
 
-  private LogSelection selectLog(LogIdentity identity, Predicate<BoardCopy> needsBlobCheck)
-      throws IOException {
+  final Responses<LogSelection.Candidate> pollCandidates(
+      LogIdentity identity, Predicate<BoardCopy> needsBlobCheck) throws IOException {
     CheckpointVerifier verifier = new CheckpointVerifier(identity);
-    return LogSelection.select(
-        this,
-        pollCheckpoints(
-            copy ->
-                new LogSelection.Candidate(
-                    readCheckpoint(copy, verifier), needsBlobCheck.test(copy))));
-  }
-
-  /** Like {@link #selectLog}, but skips a log-only copy that adds a blob which no copy has. */
-  public final LogSelection selectLogWithBlobs(LogIdentity identity) throws IOException {
-    return selectLog(identity, BoardCopy::isLogOnly);
+    return pollCheckpoints(
+        copy ->
+            new LogSelection.Candidate(readCheckpoint(copy, verifier), needsBlobCheck.test(copy)));
   }
 
   public final BlobDescriptor readDescriptor(BlobReference reference) throws IOException {

@@ -31,8 +31,8 @@ public record LogSelection(TiledLog log, List<String> warnings) {
 
   static LogSelection select(BoardReader source, BoardReader.Responses<Candidate> responses)
       throws IOException {
-    NavigableMap<Long, CertifiedCheckpoint> checkpoints =
-        indexBySize(responses.values().stream().map(Candidate::checkpoint).toList());
+    NavigableMap<Long, CertifiedCheckpoint> checkpoints = new TreeMap<>();
+    responses.values().forEach(candidate -> addBySize(checkpoints, candidate.checkpoint()));
     long blobCheckIndex =
         responses.values().stream()
             .filter(candidate -> !candidate.needsBlobCheck())
@@ -78,16 +78,13 @@ public record LogSelection(TiledLog log, List<String> warnings) {
     return String.join("", warnings.stream().map(warning -> "; " + warning).toList());
   }
 
-  private static NavigableMap<Long, CertifiedCheckpoint> indexBySize(
-      List<CertifiedCheckpoint> checkpoints) {
-    NavigableMap<Long, CertifiedCheckpoint> bySize = new TreeMap<>();
-    for (CertifiedCheckpoint checkpoint : checkpoints) {
-      CertifiedCheckpoint other = bySize.putIfAbsent(checkpoint.getSize(), checkpoint);
-      if (other != null && !other.getRoot().equals(checkpoint.getRoot())) {
-        throw new ForkException(other, checkpoint);
-      }
+  /** Throws {@link ForkException} if {@code bySize} has another root for the same size. */
+  static void addBySize(
+      NavigableMap<Long, CertifiedCheckpoint> bySize, CertifiedCheckpoint checkpoint) {
+    CertifiedCheckpoint other = bySize.putIfAbsent(checkpoint.getSize(), checkpoint);
+    if (other != null && !other.getRoot().equals(checkpoint.getRoot())) {
+      throw new ForkException(other, checkpoint);
     }
-    return bySize;
   }
 
   /**

@@ -18,7 +18,9 @@ import java.util.stream.Stream;
 import org.mixvote.audit.archive.ArchiveInventory;
 import org.mixvote.audit.archive.PartialTileFile;
 import org.mixvote.audit.source.BlobSequence;
+import org.mixvote.audit.source.BoardCopy;
 import org.mixvote.audit.source.LogSelection;
+import org.mixvote.audit.source.LogTracker;
 import org.mixvote.audit.source.TiledLog;
 import org.mixvote.client.board.BoardSource;
 import org.mixvote.common.Directories;
@@ -72,6 +74,7 @@ public final class ArchiveWriter {
   private final Path directory;
   private final ProgressListener listener;
   private final Manifest manifest;
+  private final LogTracker tracker;
 
   /** The blobs of {@link #copiedCheckpoint}, which this writer has checked. */
   private final Set<BlobReference> copiedBlobs = new LinkedHashSet<>();
@@ -85,6 +88,7 @@ public final class ArchiveWriter {
     this.directory = directory;
     this.listener = listener;
     this.manifest = manifest;
+    this.tracker = new LogTracker(this.source, manifest.getLogIdentity(), BoardCopy::isLogOnly);
   }
 
   public static CertifiedCheckpoint writeArchive(
@@ -136,6 +140,7 @@ public final class ArchiveWriter {
       manifestChannel.force(true);
       DurableFiles.deleteTemporaryFiles(directory.resolve(BoardPaths.CHECKPOINT));
       writer.partialTiles.addAll(writer.listPartialTiles());
+      writer.trackEarlierLog();
       return action.callWriter(writer);
     }
   }
@@ -159,6 +164,20 @@ public final class ArchiveWriter {
       throw new IOException(
           "the archive directory %s is not empty and lacks the manifest of %s"
               .formatted(directory, manifest));
+    }
+  }
+
+  /** Only the directory's own tiles can show that a shorter log conflicts with its checkpoint. */
+  private void trackEarlierLog() throws IOException {
+    Optional<CertifiedCheckpoint> earlier = findEarlierCheckpoint();
+    if (earlier.isPresent()) {
+      try {
+        tracker.addLog(TiledLog.open(BoardSource.openDirectory(directory), earlier.get()));
+      } catch (InterruptedIOException interruption) {
+        throw interruption;
+      } catch (IOException _) {
+        // The tiles are damaged. copyLog repairs them from a log that extends the checkpoint.
+      }
     }
   }
 
@@ -187,7 +206,7 @@ public final class ArchiveWriter {
 
   /** Brings the directory to the newest checkpoint. It may be repeated after a failure. */
   private TiledLog copyLog() throws IOException {
-    LogSelection selection = source.selectLogWithBlobs(manifest.getLogIdentity());
+    LogSelection selection = tracker.selectLog();
     selection.warnings().forEach(listener::reportWarning);
     TiledLog log = selection.log();
     long logSize = log.getCheckpoint().getSize();

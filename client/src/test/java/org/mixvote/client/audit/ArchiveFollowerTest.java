@@ -24,9 +24,12 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.mixvote.audit.AuditReport;
 import org.mixvote.client.archive.ArchiveWriter;
 import org.mixvote.client.board.BoardSource;
+import org.mixvote.common.Directories;
 import org.mixvote.election.testing.TestElection;
 import org.mixvote.tlog.BoardPaths;
 import org.mixvote.tlog.checkpoint.ForkException;
@@ -179,6 +182,36 @@ class ArchiveFollowerTest {
   }
 
   @Test
+  void forkAgainstTheCheckpointOfAFailedUpdateEndsTheRun() throws IOException {
+    assertForkAfterFailedUpdate(() -> alterFile(origin.directory.resolve(getOutputPath(1))));
+  }
+
+  @Test
+  void forkAgainstACheckpointWithoutTilesEndsTheRun() throws IOException {
+    assertForkAfterFailedUpdate(this::deleteOriginTiles);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void shorterForkEndsTheRun(boolean hasTiles) throws IOException {
+    publishAfter(() -> appendTicks(Tile.FULL_WIDTH + 5));
+    String checkpoint = readCheckpoint(origin);
+    Event forkEvent =
+        () -> {
+          deleteOriginTiles();
+          createFork().writeArchive(origin.directory);
+          if (!hasTiles) {
+            deleteOriginTiles();
+          }
+        };
+
+    assertThatThrownBy(() -> followOrigin(forkEvent)).isInstanceOf(ForkException.class);
+    assertThatThrownBy(this::followOrigin).as("restart").isInstanceOf(ForkException.class);
+
+    assertThat(readCheckpoint(mirror)).isEqualTo(checkpoint);
+  }
+
+  @Test
   void fullBundleIsAuthenticatedWithoutItsHashTile() throws IOException {
     run.finishCasting();
     appendTicks(Tile.FULL_WIDTH + 5);
@@ -191,6 +224,41 @@ class ArchiveFollowerTest {
 
     assertThat(auditSource(openSource(origin)).getFailure().orElseThrow())
         .contains(tile.getBundlePath(), "do not match their certified root");
+  }
+
+  /** Both branches extend the mirror, and {@code damage} fails the update to the first. */
+  private void assertForkAfterFailedUpdate(Event damage) throws IOException {
+    String checkpoint = readCheckpoint(origin);
+    SampleElection fork = createFork();
+
+    assertThatThrownBy(
+            () ->
+                followOrigin(
+                    () -> {
+                      publishAfter(() -> run.finishElection(TALLY));
+                      damage.runEvent();
+                    },
+                    () -> {
+                      while (fork.driver.getLog().size() <= run.driver.getLog().size()) {
+                        fork.driver.advanceUptime(1);
+                      }
+                      fork.writeArchive(origin.directory);
+                    }))
+        .isInstanceOf(ForkException.class);
+
+    assertThat(warnings).singleElement().asString().startsWith("retrying the update");
+    assertThat(readCheckpoint(mirror)).isEqualTo(checkpoint);
+  }
+
+  /** Returns a branch that differs from {@link #run} after their common initial log. */
+  private static SampleElection createFork() {
+    SampleElection fork = new SampleElection(ELECTION);
+    fork.driver.advanceUptime(2);
+    return fork;
+  }
+
+  private void deleteOriginTiles() throws IOException {
+    Directories.deleteDirectory(origin.directory.resolve("tile"));
   }
 
   /** Runs one of {@code events} after each update. */
