@@ -43,6 +43,12 @@ public final class VerifiedLogCache {
   private long bufferedByteCount;
   private Hash storedRoot = MerkleHash.EMPTY_ROOT;
   private int segmentCount;
+
+  /**
+   * The number of files that the replay found. Those from {@link #segmentCount} on are unusable.
+   */
+  private long fileCount;
+
   private boolean hasWriteFailed;
 
   public VerifiedLogCache(Path directory, Hash logId) {
@@ -56,7 +62,7 @@ public final class VerifiedLogCache {
    */
   public LogPosition replaySegments(Predicate<CacheSegment> replayer) {
     long startNanos = System.nanoTime();
-    long fileCount =
+    fileCount =
         IntStream.iterate(0, index -> Files.exists(getFile(index)), index -> index + 1).count();
     LogPosition position = LogPosition.START;
     try (Prefetcher<CacheSegment> segments =
@@ -112,6 +118,10 @@ public final class VerifiedLogCache {
     bufferedByteCount = 0;
     try {
       Files.createDirectories(directory);
+      // Descending order leaves no gap, so that the next start finds what a crash has left.
+      while (fileCount > segmentCount) {
+        Files.deleteIfExists(getFile(--fileCount));
+      }
       Files.write(getFile(segmentCount), bytes);
       segmentCount++;
       storedRoot = end.frontier().computeRoot();

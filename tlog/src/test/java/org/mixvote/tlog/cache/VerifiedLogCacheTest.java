@@ -52,6 +52,19 @@ class VerifiedLogCacheTest {
   }
 
   @Test
+  void appendingDeletesTheSurplusFilesOfFormat1() throws IOException {
+    for (int index = 0; index < 10; index++) {
+      Files.write(directory.resolve(index + ".entries"), new byte[] {1});
+    }
+
+    assertThat(resumeAndComplete(directory)).isEmpty();
+
+    assertThat(directory.toFile().list())
+        .containsExactlyInAnyOrder("0.entries", "1.entries", "2.entries");
+    assertThat(resumeAndComplete(directory)).isEqualTo(ENTRIES);
+  }
+
+  @Test
   void cacheOfAnotherLogIsNotReplayed() throws IOException {
     resumeAndComplete(directory);
 
