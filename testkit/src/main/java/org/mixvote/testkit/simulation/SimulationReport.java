@@ -97,6 +97,10 @@ final class SimulationReport {
     return firingCounts.getOrDefault(fault, 0L);
   }
 
+  synchronized long getOutcomeCount(Outcome outcome) {
+    return outcomeCounts.getOrDefault(outcome, 0L);
+  }
+
   synchronized void printReport(PrintWriter output) {
     getFailures().forEach(output::println);
     output.printf(Locale.ROOT, "%-22s %10s %14s%n", "fault", "seeds", "firings");

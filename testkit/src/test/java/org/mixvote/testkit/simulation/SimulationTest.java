@@ -25,32 +25,21 @@ import org.mixvote.testkit.simulation.plan.Fault;
 import org.mixvote.testkit.simulation.plan.SimulationPlan;
 
 class SimulationTest {
+  private static final int SEED_COUNT = 300;
   private static final int REGRESSION_SEED_COUNT = 10;
-  private static final SimulatedElection ELECTION = new SimulatedElection();
+  private static final SimulatedElection ELECTION = new SimulatedElection(SimulatedRules.DEFAULTS);
 
   @Test
   void randomSeedsPassAndFireEveryFault() throws InterruptedException, ExecutionException {
-    SimulationReport report = SimulationReport.runSeeds(0, 300, 2, /* hasDefaultRules= */ false);
+    SimulationReport report = assertSeedsPass(/* hasDefaultRules= */ true);
 
-    assertThat(report.getFailures()).isEmpty();
-    assertThat(Fault.values()).allMatch(fault -> report.getFiringCount(fault) > 0);
+    assertThat(ELECTION.getManifest().getRules().requiresVerifiableShares()).isTrue();
+    assertThat(report.getOutcomeCount(Outcome.CERTIFIED)).isGreaterThan(SEED_COUNT / 2);
   }
 
   @Test
-  void randomSeedsPassUnderTheDefaultRules() {
-    SimulatedElection election = new SimulatedElection(SimulatedRules.DEFAULTS);
-
-    List<SimulationResult> results =
-        LongStream.range(0, REGRESSION_SEED_COUNT)
-            .mapToObj(SimulationPlan::fromSeed)
-            .map(plan -> Simulation.runPlan(election, plan, Instrumentation.NONE))
-            .toList();
-
-    assertThat(election.getManifest().getRules().requiresVerifiableShares()).isTrue();
-    assertThat(results).allMatch(result -> result.violation().isEmpty());
-    assertThat(results)
-        .filteredOn(result -> result.outcome().equals(Optional.of(Outcome.CERTIFIED)))
-        .hasSizeGreaterThan(results.size() / 2);
+  void randomSeedsPassWithShortTimesAndVersion2() throws InterruptedException, ExecutionException {
+    assertSeedsPass(/* hasDefaultRules= */ false);
   }
 
   @Test
@@ -89,7 +78,7 @@ class SimulationTest {
 
   @Test
   void seedReplaysExactlyWithOtherBallotsAndAnEmptyMemo() {
-    SimulatedElection otherElection = new SimulatedElection();
+    SimulatedElection otherElection = new SimulatedElection(SimulatedRules.DEFAULTS);
     for (long seed = 0; seed < REGRESSION_SEED_COUNT; seed++) {
       SimulationPlan plan = SimulationPlan.fromSeed(seed);
       assertThat(Simulation.runPlan(otherElection, plan, Instrumentation.NONE))
@@ -186,6 +175,14 @@ class SimulationTest {
             Fault.FALSE_REJOIN_CLAIM);
 
     assertThat(results).allMatch(result -> result.outcome().isPresent());
+  }
+
+  private static SimulationReport assertSeedsPass(boolean hasDefaultRules)
+      throws InterruptedException, ExecutionException {
+    SimulationReport report = SimulationReport.runSeeds(0, SEED_COUNT, 2, hasDefaultRules);
+    assertThat(report.getFailures()).isEmpty();
+    assertThat(Fault.values()).allMatch(fault -> report.getFiringCount(fault) > 0);
+    return report;
   }
 
   /** Runs plans in which replica 0 leads first and {@code faults} last beyond the close. */
