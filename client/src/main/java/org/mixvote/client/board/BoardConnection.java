@@ -1,7 +1,6 @@
 package org.mixvote.client.board;
 
 import io.vertx.core.Vertx;
-import io.vertx.core.http.HttpClientOptions;
 import java.io.IOException;
 import java.net.URI;
 import java.time.Duration;
@@ -9,7 +8,6 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.Supplier;
 import org.mixvote.common.Hash;
 import org.mixvote.election.manifest.Manifest;
 import org.mixvote.election.participant.AddressSource;
@@ -21,8 +19,6 @@ import org.mixvote.tlog.blob.StoredBlob;
 import org.mixvote.tlog.checkpoint.CheckpointVerifier;
 import org.mixvote.tlog.checkpoint.Receipt;
 import org.mixvote.tlog.key.SigningKey;
-import org.mixvote.transport.NodeTls;
-import org.mixvote.transport.http.HttpEndpoint;
 
 /** Reads from and writes to the replicas, of which f may be Byzantine. Thread-safe. */
 public final class BoardConnection implements AutoCloseable {
@@ -44,18 +40,13 @@ public final class BoardConnection implements AutoCloseable {
   /** Connects to the node listeners as the trustee that holds {@code ownKey}. */
   public static BoardConnection connectNode(
       Vertx vertx, Manifest manifest, AddressSource addresses, SigningKey ownKey) {
-    NodeTls tls = new NodeTls(ownKey, manifest.getElectionId());
+    NodeConnector connector = new NodeConnector(vertx, manifest, addresses, ownKey);
     LogIdentity identity = manifest.getLogIdentity();
     List<HttpCopy> replicas = new ArrayList<>();
     for (int index = 0; index < identity.getReplicaCount(); index++) {
-      HttpClientOptions options =
-          tls.configureClient(new HttpClientOptions(), identity.getReplicaKey(index));
-      TrusteeId replica = TrusteeId.ofReplica(index);
-      Supplier<URI> url = () -> addresses.getNodeUrl(replica);
       replicas.add(
           new HttpCopy(
-              HttpEndpoint.openNode(vertx, url.get(), options, MAXIMUM_REQUEST_COUNT)
-                  .followAddress(url)));
+              connector.openMultiplexed(TrusteeId.ofReplica(index), MAXIMUM_REQUEST_COUNT)));
     }
     // A replica reads only what it lacks, so it does not ask itself.
     List<HttpCopy> readableReplicas = new ArrayList<>(replicas);

@@ -1,20 +1,17 @@
 package org.mixvote.replica.peer;
 
 import io.vertx.core.Vertx;
-import io.vertx.core.http.HttpClientOptions;
-import java.net.URI;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
-import java.util.function.Supplier;
+import org.mixvote.client.board.NodeConnector;
 import org.mixvote.election.manifest.Manifest;
 import org.mixvote.election.participant.AddressSource;
 import org.mixvote.election.participant.KeyFile;
 import org.mixvote.election.participant.TrusteeId;
 import org.mixvote.tlog.LogIdentity;
-import org.mixvote.transport.NodeTls;
 import org.mixvote.transport.http.HttpEndpoint;
 import org.mixvote.transport.http.HttpStatusException;
 import org.mixvote.transport.http.RequestLimit;
@@ -38,17 +35,12 @@ public final class PeerReplicas implements AutoCloseable {
     this.replicaIndex = manifest.requireIndex(key);
     this.scheduler = Scheduler.of(vertx);
     LogIdentity identity = manifest.getLogIdentity();
-    NodeTls tls = new NodeTls(key.getSigningKey(), manifest.getElectionId());
+    NodeConnector connector = new NodeConnector(vertx, manifest, addresses, key.getSigningKey());
     for (int index = 0; index < identity.getReplicaCount(); index++) {
       if (index != replicaIndex) {
-        HttpClientOptions options =
-            tls.configureClient(new HttpClientOptions(), identity.getReplicaKey(index));
-        TrusteeId peer = TrusteeId.ofReplica(index);
-        Supplier<URI> url = () -> addresses.getNodeUrl(peer);
         endpoints.put(
             index,
-            HttpEndpoint.openNode(vertx, url.get(), options, MAXIMUM_REQUEST_COUNT_PER_PEER)
-                .followAddress(url));
+            connector.openMultiplexed(TrusteeId.ofReplica(index), MAXIMUM_REQUEST_COUNT_PER_PEER));
       }
     }
   }

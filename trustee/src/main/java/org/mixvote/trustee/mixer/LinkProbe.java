@@ -4,7 +4,6 @@ import static org.mixvote.trustee.mixer.LinkProbeRoute.BLOCK_BYTE_COUNT;
 import static org.mixvote.trustee.mixer.LinkProbeRoute.PATH;
 
 import io.vertx.core.Vertx;
-import io.vertx.core.http.HttpClientOptions;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -13,13 +12,13 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.stream.IntStream;
+import org.mixvote.client.board.NodeConnector;
 import org.mixvote.common.MalformedDataException;
 import org.mixvote.election.manifest.Manifest;
 import org.mixvote.election.participant.AddressSource;
 import org.mixvote.election.participant.KeyFile;
 import org.mixvote.election.participant.Role;
 import org.mixvote.election.participant.TrusteeId;
-import org.mixvote.transport.NodeTls;
 import org.mixvote.transport.http.HttpEndpoint;
 
 /**
@@ -51,14 +50,11 @@ public final class LinkProbe {
     List<TrusteeId> peers = new ArrayList<>(manifest.getCommittee(Role.MIXER).getMembers());
     peers.remove(manifest.requireTrustee(key));
     Collections.shuffle(peers);
-    NodeTls tls = new NodeTls(key.getSigningKey(), manifest.getElectionId());
+    NodeConnector connector = new NodeConnector(vertx, manifest, addresses, key.getSigningKey());
     List<HttpEndpoint> endpoints = new ArrayList<>();
     try {
       for (TrusteeId peer : peers.subList(0, Math.min(peers.size(), MAXIMUM_PEER_COUNT))) {
-        HttpClientOptions options =
-            tls.configureClient(new HttpClientOptions(), manifest.getIdentity(peer).signingKey());
-        endpoints.add(
-            HttpEndpoint.openNode(vertx, addresses.getNodeUrl(peer), options, REQUEST_COUNT));
+        endpoints.add(connector.openMultiplexed(peer, REQUEST_COUNT));
       }
       List<HttpEndpoint> connected = connectEndpoints(endpoints);
       if (connected.isEmpty()) {

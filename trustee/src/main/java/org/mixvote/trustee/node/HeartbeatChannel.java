@@ -1,19 +1,18 @@
 package org.mixvote.trustee.node;
 
 import io.vertx.core.Vertx;
-import io.vertx.core.http.HttpClientOptions;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.function.BiConsumer;
 import java.util.function.BooleanSupplier;
+import org.mixvote.client.board.NodeConnector;
 import org.mixvote.election.manifest.CascadeRules;
 import org.mixvote.election.manifest.Manifest;
 import org.mixvote.election.participant.AddressSource;
 import org.mixvote.election.participant.KeyFile;
 import org.mixvote.election.participant.Role;
 import org.mixvote.election.participant.TrusteeId;
-import org.mixvote.transport.NodeTls;
 import org.mixvote.transport.http.HttpEndpoint;
 
 /**
@@ -44,9 +43,10 @@ public final class HeartbeatChannel implements AutoCloseable {
       BiConsumer<TrusteeId, HttpEndpoint> sender) {
     this.vertx = vertx;
     TrusteeId self = manifest.requireTrustee(key);
+    NodeConnector connector = new NodeConnector(vertx, manifest, addresses, key.getSigningKey());
     for (TrusteeId replica : manifest.getCommittee(Role.REPLICA).getMembers()) {
       if (!replica.equals(self)) {
-        endpoints.put(replica, openEndpoint(vertx, manifest, addresses, key, replica));
+        endpoints.put(replica, connector.openPooled(replica, CONNECTION_COUNT));
       }
     }
     CascadeRules rules = manifest.getRules().cascade();
@@ -70,14 +70,5 @@ public final class HeartbeatChannel implements AutoCloseable {
   public void close() {
     vertx.cancelTimer(timerId);
     endpoints.values().forEach(HttpEndpoint::close);
-  }
-
-  private static HttpEndpoint openEndpoint(
-      Vertx vertx, Manifest manifest, AddressSource addresses, KeyFile key, TrusteeId replica) {
-    HttpClientOptions options =
-        new NodeTls(key.getSigningKey(), manifest.getElectionId())
-            .configureClient(new HttpClientOptions(), manifest.getIdentity(replica).signingKey());
-    return HttpEndpoint.open(vertx, addresses.getNodeUrl(replica), options, CONNECTION_COUNT)
-        .followAddress(() -> addresses.getNodeUrl(replica));
   }
 }

@@ -5,6 +5,7 @@ import io.vertx.core.http.HttpServerOptions;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
+import org.mixvote.client.board.NodeConnector;
 import org.mixvote.election.manifest.Manifest;
 import org.mixvote.election.participant.Address;
 import org.mixvote.election.participant.AddressSource;
@@ -53,7 +54,9 @@ public final class TrusteeNode {
     Trustee trustee = Trustee.start(options, board);
     try {
       trustee.startCheckpointComparison(
-          new PeerCheckpoints(vertx, options.manifest(), addresses, options.key().getSigningKey()),
+          new PeerCheckpoints(
+              new NodeConnector(
+                  vertx, options.manifest(), addresses, options.key().getSigningKey())),
           CHECKPOINT_COMPARISON_INTERVAL);
 
       return trustee;

@@ -1,18 +1,17 @@
 package org.mixvote.trustee.relay;
 
 import io.vertx.core.Vertx;
-import io.vertx.core.http.HttpClientOptions;
 import java.time.Duration;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import org.mixvote.client.board.NodeConnector;
 import org.mixvote.common.Hash;
 import org.mixvote.election.manifest.Manifest;
 import org.mixvote.election.participant.AddressSource;
 import org.mixvote.election.participant.TrusteeId;
 import org.mixvote.tlog.blob.BlobDescriptor;
 import org.mixvote.tlog.key.SigningKey;
-import org.mixvote.transport.NodeTls;
 import org.mixvote.transport.http.HttpEndpoint;
 import org.mixvote.transport.http.Response;
 
@@ -28,17 +27,13 @@ final class RelayPeers implements AutoCloseable {
 
   private static final Duration PADDING_TIMEOUT = Duration.ofSeconds(3);
 
-  private final Vertx vertx;
   private final Manifest manifest;
-  private final AddressSource addresses;
-  private final NodeTls tls;
+  private final NodeConnector connector;
   private final Map<TrusteeId, HttpEndpoint> endpoints = new ConcurrentHashMap<>();
 
   RelayPeers(Vertx vertx, Manifest manifest, AddressSource addresses, SigningKey ownKey) {
-    this.vertx = vertx;
     this.manifest = manifest;
-    this.addresses = addresses;
-    this.tls = new NodeTls(ownKey, manifest.getElectionId());
+    this.connector = new NodeConnector(vertx, manifest, addresses, ownKey);
   }
 
   /** Returns a future that succeeds when {@code peer} claims to have the whole blob. */
@@ -87,14 +82,6 @@ final class RelayPeers implements AutoCloseable {
 
   private HttpEndpoint getEndpoint(TrusteeId peer) {
     return endpoints.computeIfAbsent(
-        peer,
-        _ ->
-            HttpEndpoint.open(
-                    vertx,
-                    addresses.getNodeUrl(peer),
-                    tls.configureClient(
-                        new HttpClientOptions(), manifest.getIdentity(peer).signingKey()),
-                    MAXIMUM_CONNECTION_COUNT)
-                .followAddress(() -> addresses.getNodeUrl(peer)));
+        peer, _ -> connector.openPooled(peer, MAXIMUM_CONNECTION_COUNT));
   }
 }

@@ -1,7 +1,6 @@
 package org.mixvote.trustee.slice;
 
 import io.vertx.core.Vertx;
-import io.vertx.core.http.HttpClientOptions;
 import java.time.Duration;
 import java.util.Map;
 import java.util.Optional;
@@ -11,6 +10,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
+import org.mixvote.client.board.NodeConnector;
 import org.mixvote.common.ByteReader;
 import org.mixvote.common.Hash;
 import org.mixvote.election.manifest.Manifest;
@@ -18,7 +18,6 @@ import org.mixvote.election.participant.AddressSource;
 import org.mixvote.election.participant.KeyFile;
 import org.mixvote.election.participant.TrusteeId;
 import org.mixvote.transport.Futures;
-import org.mixvote.transport.NodeTls;
 import org.mixvote.transport.http.HttpEndpoint;
 import org.mixvote.transport.http.HttpStatusException;
 import org.mixvote.transport.http.Request;
@@ -40,11 +39,9 @@ public final class HttpSliceExchange implements SliceExchange, AutoCloseable {
   /** An answer can wait for a peer's verification and its whole share, which grow with the list. */
   private static final Duration REQUEST_TIMEOUT_PER_VOTER = Duration.ofNanos(12_500);
 
-  private final Vertx vertx;
   private final Manifest manifest;
-  private final AddressSource addresses;
   private final TrusteeId self;
-  private final NodeTls tls;
+  private final NodeConnector connector;
   private final Duration requestTimeout;
   private final Map<TrusteeId, HttpEndpoint> endpoints = new ConcurrentHashMap<>();
 
@@ -54,11 +51,9 @@ public final class HttpSliceExchange implements SliceExchange, AutoCloseable {
   private final Queue<CompletableFuture<Handler>> waiters = new ConcurrentLinkedQueue<>();
 
   public HttpSliceExchange(Vertx vertx, Manifest manifest, AddressSource addresses, KeyFile key) {
-    this.vertx = vertx;
     this.manifest = manifest;
-    this.addresses = addresses;
     this.self = manifest.requireTrustee(key);
-    this.tls = new NodeTls(key.getSigningKey(), manifest.getElectionId());
+    this.connector = new NodeConnector(vertx, manifest, addresses, key.getSigningKey());
     this.requestTimeout = computeRequestTimeout(manifest.getRollSize());
   }
 
@@ -131,14 +126,6 @@ public final class HttpSliceExchange implements SliceExchange, AutoCloseable {
 
   private HttpEndpoint getEndpoint(TrusteeId peer) {
     return endpoints.computeIfAbsent(
-        peer,
-        _ ->
-            HttpEndpoint.openNode(
-                    vertx,
-                    addresses.getNodeUrl(peer),
-                    tls.configureClient(
-                        new HttpClientOptions(), manifest.getIdentity(peer).signingKey()),
-                    REQUEST_COUNT_PER_CLIENT)
-                .followAddress(() -> addresses.getNodeUrl(peer)));
+        peer, _ -> connector.openMultiplexed(peer, REQUEST_COUNT_PER_CLIENT));
   }
 }
