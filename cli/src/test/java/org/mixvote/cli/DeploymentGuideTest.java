@@ -31,6 +31,8 @@ import org.mixvote.common.Directories;
 import org.mixvote.election.json.Json;
 import org.mixvote.election.participant.AddressBook;
 import org.mixvote.election.participant.KeyFile;
+import org.mixvote.election.participant.MixerAddresses;
+import org.mixvote.election.participant.ReplicaAddresses;
 import org.mixvote.rehearsal.cluster.LoopbackPorts;
 
 /**
@@ -113,6 +115,8 @@ class DeploymentGuideTest {
   }
 
   private void setUpElection(LoopbackPorts ports) throws Exception {
+    AddressBook addresses = ports.allocateAddresses(REPLICAS.size(), MIXERS.size());
+    setAddressOptions(addresses);
     guide.runBlock("keygen");
     writeVoterLists();
     assertThat(guide.runBlock("election template")).contains(VOTER_COUNT + " accepted");
@@ -120,14 +124,33 @@ class DeploymentGuideTest {
     assertThat(guide.runBlock("election draft")).doesNotContain("UNSAFE");
     guide.runBlock("registrar issue");
     guide.runBlock("registrar sign");
-    AddressBook addresses = ports.allocateAddresses(REPLICAS.size(), MIXERS.size());
-    addresses.write(root.resolve("officials/outbox/addresses.json"));
     electionId =
         findMatch(
             Pattern.compile("(?<=Election id: )\\w{64}"), guide.runBlock("election manifest"));
+    assertThat(AddressBook.read(getAddressesFile())).isEqualTo(addresses);
     guide.setVariable("ELECTION_ID", electionId);
     guide.setVariable("PAGE_URL", addresses.getPublicUrls().getFirst());
     guide.setVariable("VOTER", REISSUED_VOTER);
+  }
+
+  private void setAddressOptions(AddressBook addresses) {
+    for (int index = 0; index < REPLICAS.size(); index++) {
+      ReplicaAddresses replica = addresses.replicas().get(index);
+      guide.setAddressOptions(
+          REPLICAS.get(index),
+          "--node %s --consensus %s --public-url %s --public-listener %s --admin %s"
+              .formatted(
+                  replica.node(),
+                  replica.consensus(),
+                  replica.publicUrl(),
+                  replica.publicListener(),
+                  replica.admin()));
+    }
+    for (int index = 0; index < MIXERS.size(); index++) {
+      MixerAddresses mixer = addresses.mixers().get(index);
+      guide.setAddressOptions(
+          MIXERS.get(index), "--node %s --admin %s".formatted(mixer.node(), mixer.admin()));
+    }
   }
 
   private void writeVoterLists() throws IOException {

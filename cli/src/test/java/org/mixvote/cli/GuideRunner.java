@@ -29,6 +29,7 @@ final class GuideRunner implements AutoCloseable {
   private final String guide = Files.readString(Path.of("../docs/deployment.md"));
   private final Iterator<String> blocks = listBlocks(guide).iterator();
   private final Map<String, String> variables = new HashMap<>();
+  private final Map<String, String> addressOptionsByParty = new HashMap<>();
   private final Map<String, Process> servers = new HashMap<>();
   private final List<Process> processes = new ArrayList<>();
 
@@ -57,6 +58,11 @@ final class GuideRunner implements AutoCloseable {
 
   void setVariable(String name, Object value) {
     variables.put(name, value.toString());
+  }
+
+  /** Sets the variable {@code ADDRESS_OPTIONS} of one party. It is empty for the others. */
+  void setAddressOptions(String party, String options) {
+    addressOptionsByParty.put(party, options);
   }
 
   boolean hasNextBlock() {
@@ -157,6 +163,8 @@ final class GuideRunner implements AutoCloseable {
                 party.replaceAll("-.*", ""),
                 "NAME",
                 "Operator of " + party,
+                "ADDRESS_OPTIONS",
+                addressOptionsByParty.getOrDefault(party, ""),
                 "BACKUP",
                 Files.createDirectories(root.resolve("backup-" + party)).toString()));
     Process process =
