@@ -1,4 +1,4 @@
-/** Failover, hedging and retries over the replicas' public URLs, as in docs/voting-page.md. */
+/** Failover, hedging and retries over the replicas' public URLs, as in design/voting-page.md. */
 import { type HttpResponse, sendRequest, waitFor } from "./http";
 
 export const QUERY_TIMEOUT_MS = 25_000;
