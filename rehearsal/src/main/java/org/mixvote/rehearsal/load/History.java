@@ -27,6 +27,25 @@ import org.mixvote.tlog.LogIdentity;
 /**
  * Writes {@code history.jsonl}: what each client sent and got back. It owns the workload's clock.
  * Thread-safe.
+ *
+ * <p>Each line has {@code event} and {@code time_us}, on the workload's clock. The events, with
+ * their other keys, are:
+ *
+ * <ul>
+ *   <li>{@code start}: format_version, election_id and epoch_time_ms.
+ *   <li>{@code send}: row (from 0), voter, action, scheduled_time_ms, entry (in base64) and answers
+ *       (0 for blank, otherwise the choice's index plus 1).
+ *   <li>{@code saved}: row, requests, log_index and receipt (the receipt file).
+ *   <li>{@code refused}: row, requests, code, message and statements (the signed refusals, in
+ *       base64).
+ *   <li>{@code unconfirmed}: row, requests and message. Another {@code send} follows.
+ *   <li>These four with the prefix {@code change_}, for a revocation or reissue. They have no
+ *       answers, requests or statements, and a refusal has only row and the replicas' codes.
+ *   <li>{@code workload_started}, {@code close_requested}, {@code polls_closed} and {@code
+ *       outcome_reached}: none.
+ * </ul>
+ *
+ * <p>Each element of requests has url, epoch_time_ms, duration_ms and outcome.
  */
 public final class History implements AutoCloseable {
   private static final int FORMAT_VERSION = 1;
