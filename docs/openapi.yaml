@@ -5,7 +5,12 @@ info:
   description: >-
     The public listener of one replica. It needs no authentication and allows requests from any origin. A client trusts no
     single replica: specification/casting.md and specification/log.md give the binary formats and what a client must verify,
-    and http-api.md gives the limits.
+    and http-api.md gives the conventions and limits. Responses over TLS carry `Strict-Transport-Security`.
+
+
+    `Cache-Control` is `public, max-age=31536000, immutable` for blobs, `no-cache` for tiles and the manifest, `max-age=1` for the status,
+    `public, max-age=2` for the signed status, `private, no-cache, no-transform` for the voting page, and otherwise `no-store`.
+    Both statuses, the manifest and the page are compressed with gzip for clients that accept it, and the page also with Brotli.
 tags:
   - {name: voting, description: Casting a ballot and checking it}
   - {name: static, description: "The files of an archive, which a static mirror serves too"}
@@ -53,7 +58,7 @@ paths:
     get:
       operationId: findReceipt
       tags: [voting]
-      summary: Return the receipt of the entry at this index
+      summary: Return the receipt of the entry at this index, which resolves a tracking code
       parameters:
         - {name: log_index, in: path, required: true, schema: {$ref: "#/components/schemas/Count"}}
         - $ref: "#/components/parameters/LogSize"
@@ -90,7 +95,7 @@ paths:
     get:
       operationId: getCredential
       tags: [voting]
-      summary: State the poll stage, the election key and one credential
+      summary: State the poll stage, the election key, and one credential's key, current ballot and revocation
       parameters:
         - {name: roll_index, in: path, required: true, schema: {$ref: "#/components/schemas/Count"}}
         - $ref: "#/components/parameters/LogSize"
@@ -129,7 +134,7 @@ paths:
         - $ref: "#/components/parameters/LogSize"
         - name: wait
           in: query
-          description: With false, an order that replicas store is answered with `postponement_pending` as soon as it is stored
+          description: With false, a reschedule or, from manifest version 4, an embargo or a cancellation is answered with `postponement_pending` as soon as the replica has stored it
           schema: {type: boolean, default: true}
       requestBody:
         required: true
@@ -256,6 +261,7 @@ paths:
       operationId: getStatus
       tags: [display]
       summary: Return this replica's view of the election
+      description: Served while the replica is rejoining too. Above 100 requests a second it is built once a second.
       responses:
         "200": {$ref: "#/components/responses/Status"}
         default: {$ref: "#/components/responses/Failure"}
@@ -264,6 +270,7 @@ paths:
       operationId: getSignedStatus
       tags: [display]
       summary: Return the status that f + 1 replicas have signed, which any cache may serve
+      description: Rebuilt every 2 s.
       responses:
         "200": {$ref: "#/components/responses/SignedStatus"}
         default: {$ref: "#/components/responses/Failure"}
@@ -345,7 +352,7 @@ components:
       description: Canonical JSON; specification/election.md defines the nested objects
       content: {application/json: {schema: {$ref: "#/components/schemas/Manifest"}}}
     Status:
-      description: The status document; http-api.md explains each key
+      description: The status document, which is one replica's unsigned view
       content: {application/json: {schema: {$ref: "#/components/schemas/Status"}}}
     SignedStatus:
       description: specification/status.md explains the two texts
@@ -435,7 +442,9 @@ components:
               error: {type: string, enum: [not_found, not_on_roll]}
               message: {type: string}
     Premature:
-      description: The entry is not valid now, but could become valid
+      description: >-
+        The entry is not valid now, but could become valid. With `unknown_credential`, the key is not that of the roll index, which
+        a reissue could change. With `unknown_replaced_hash`, the replaced ballot is not logged, and may be in flight.
       content:
         application/json:
           schema:
@@ -455,7 +464,13 @@ components:
               error: {type: string, enum: [body_too_large]}
               message: {type: string}
     RefusedBallot:
-      description: The ballot can never be valid, as the signed statement says. One replica's refusal is not final
+      description: |
+        The ballot can never be valid, as the signed statement says. One replica's refusal is not final.
+        - `invalid_signature`, `invalid_proof`: an altered ballot, a ballot of another election, or a copied ciphertext
+        - `not_on_roll`, `revoked_credential`, `revoked_index`: an ineligible credential
+        - `stale_replaced_hash`: another ballot of the credential was logged first
+        - `already_voted`: revoting is off
+        - `reused_ephemeral_key`: a logged ballot has the same encryption randomness
       content:
         application/json:
           schema:
@@ -487,7 +502,18 @@ components:
               error: {type: string, enum: [rate_limited]}
               message: {type: string}
     Unavailable:
-      description: Send the same request to another replica. A submitted entry may still be logged. http-api.md lists the codes
+      description: |
+        Send the same request to another replica. A submitted entry may still be logged.
+        - `postponement_pending`: the board is down, or the request has `wait=false`. The replica has stored the order and submits it later; the string `replica_index` names it
+        - `rejoining`, `no_recent_tick`: the replica's state may be stale
+        - `slow`: another replica would save the ballot far sooner
+        - `fork_alarm`: the log has forked, so the replica accepts no ballot
+        - `behind`: the replica did not reach `log_size` within 1 s
+        - `behind_after_outcome`: the same, and its log holds the outcome, so it may never grow
+        - `replicating`: the replica is copying that blob from its peers
+        - `stopping`: the replica is shutting down
+        - `overloaded`: a limit is reached
+        - `timeout`: the board did not certify the entry within 20 s; it stays pending
       headers: {retry-after: {required: true, description: Seconds, schema: {type: integer}}}
       content:
         application/json:
@@ -498,7 +524,13 @@ components:
               error: {type: string}
               message: {type: string}
     Failure:
-      description: Any route may fail with 400, 414, 431 or 500, or with 503 and `Retry-After`
+      description: |
+        Any route may fail with 503 and `Retry-After`, or with:
+        - 400 `malformed`, 404 `not_found`, 405 `method_not_allowed`
+        - 414 `uri_too_long`: the request line exceeds 4 KiB
+        - 431 `headers_too_large`: the headers exceed 8 KiB. Over HTTP/2 there is no JSON error above 32 KiB, or behind nginx above 8 KiB when compressed
+        - 500 `internal_error`: a local failure, recorded in the replica's log
+        - 412 `precondition_failed`, 502 `unreachable`: only from the supplied reverse proxy
       content:
         application/json:
           schema:
@@ -547,13 +579,13 @@ components:
       properties:
         format_version: {type: integer, const: 1}
         election_id: {$ref: "#/components/schemas/Hash"}
-        phase: {type: string, enum: [key_ceremony, awaiting_opening, voting, suspended, mixing, embargoed, decryption, finished]}
-        board_time_ms: {$ref: "#/components/schemas/TimeMs"}
-        open_time_ms: {$ref: "#/components/schemas/TimeMs"}
-        close_time_ms: {$ref: "#/components/schemas/TimeMs"}
-        scheduled_open_time_ms: {$ref: "#/components/schemas/TimeMs"}
-        reschedule_count: {$ref: "#/components/schemas/Count"}
-        embargo_time_ms: {$ref: "#/components/schemas/TimeMs"}
+        phase: {type: string, enum: [key_ceremony, awaiting_opening, voting, suspended, mixing, embargoed, decryption, finished], description: "`suspended` began with the tick at `waiting.since_time_ms`"}
+        board_time_ms: {$ref: "#/components/schemas/TimeMs", description: "The newest tick"}
+        open_time_ms: {$ref: "#/components/schemas/TimeMs", description: "The actual time once passed, else the scheduled one"}
+        close_time_ms: {$ref: "#/components/schemas/TimeMs", description: "The actual time once passed, else the scheduled one"}
+        scheduled_open_time_ms: {$ref: "#/components/schemas/TimeMs", description: "The opening time that the next postponement must name"}
+        reschedule_count: {$ref: "#/components/schemas/Count", description: "The sequence number that the next postponement must name"}
+        embargo_time_ms: {$ref: "#/components/schemas/TimeMs", description: "The current end of the embargo, if there is one"}
         cancellation:
           type: object
           required: [log_index, time_ms, reason]
@@ -561,21 +593,23 @@ components:
             log_index: {$ref: "#/components/schemas/Count"}
             time_ms: {$ref: "#/components/schemas/TimeMs"}
             reason: {type: string}
-        roll_changes: {type: object, additionalProperties: {$ref: "#/components/schemas/Count"}}
+        roll_changes: {type: object, additionalProperties: {$ref: "#/components/schemas/Count"}, description: "`reissue_count`; the revocations' `paper_count` and `ineligible_count`; `ballot_count_after_reissue`; `replaced_ballot_count`, for ballots replaced with a later key"}
         replica: {$ref: "#/components/schemas/ReplicaStatus"}
         turnout: {$ref: "#/components/schemas/Turnout"}
         trustees: {type: array, items: {$ref: "#/components/schemas/TrusteeStatus"}}
-        cascade: {type: array, items: {$ref: "#/components/schemas/CascadeStep"}}
+        cascade: {type: array, items: {$ref: "#/components/schemas/CascadeStep"}, description: "One element for each lease"}
         waiting: {$ref: "#/components/schemas/Waiting"}
         health: {$ref: "#/components/schemas/Health"}
         forecast:
+          description: "Present from the close to the outcome"
           type: object
           required: [step_count, blocked, deadlines]
           properties:
-            result_time_ms: {$ref: "#/components/schemas/TimeMs"}
+            result_time_ms: {$ref: "#/components/schemas/TimeMs", description: "The expected time of the result, from the mean of the `step_count` shuffles so far"}
             step_count: {$ref: "#/components/schemas/Count"}
-            blocked: {type: boolean}
+            blocked: {type: boolean, description: "A margin is negative, so there is no `result_time_ms`"}
             deadlines:
+              description: "The latest end of the present wait for each awaited node that the count can do without"
               type: array
               items:
                 type: object
@@ -583,7 +617,7 @@ components:
                 properties:
                   node: {$ref: "#/components/schemas/Node"}
                   time_ms: {$ref: "#/components/schemas/TimeMs"}
-        result: {$ref: "#/components/schemas/Result"}
+        result: {$ref: "#/components/schemas/Result", description: "Present once a certified checkpoint on this replica's disk holds the outcome"}
     ReplicaStatus:
       type: object
       required: [index, availability, log_size, leader_index, connected_peer_indexes, counters]
@@ -593,15 +627,23 @@ components:
         log_size: {$ref: "#/components/schemas/Count"}
         leader_index: {type: integer}
         connected_peer_indexes: {type: array, items: {$ref: "#/components/schemas/Count"}}
-        counters: {type: object, additionalProperties: {$ref: "#/components/schemas/Count"}}
+        counters:
+          type: object
+          additionalProperties: {$ref: "#/components/schemas/Count"}
+          description: |
+            - `voting`: 1 once the replica counts towards the quorum; a `ready` one may still await its rejoin nonce
+            - `shares_checked`: 1 once the election has ended and the log names each trustee that sent this replica a false decryption share
+            - `pending_ballots`; `pending_entries`, which await a block, those from peers included
+            - `rejected_ballots.CODE`, `active_requests.CLASS`, `refused_requests.CLASS` (429 and 503)
+            - `open_connections`, `refused_connections.KIND`, `refused_node_connections.KIND`, `refused_consensus_connections.KIND`
     Turnout:
       type: object
       required: [roll_size, voter_count, ballot_count, history]
       properties:
         roll_size: {$ref: "#/components/schemas/Count"}
         voter_count: {$ref: "#/components/schemas/Count"}
-        ballot_count: {$ref: "#/components/schemas/Count"}
-        history: {type: array, items: {$ref: "#/components/schemas/TurnoutSample"}}
+        ballot_count: {$ref: "#/components/schemas/Count", description: "Includes replaced ballots"}
+        history: {type: array, items: {$ref: "#/components/schemas/TurnoutSample"}, description: "Up to 256 samples"}
     TurnoutSample:
       type: object
       required: [time_ms, voter_count]
@@ -619,10 +661,10 @@ components:
       required: [node, ceremony, commitment, cascade, decrypted]
       properties:
         node: {$ref: "#/components/schemas/Node"}
-        ceremony: {type: string, enum: [none, dealt, confirmed, removed, accused, share_lost]}
+        ceremony: {type: string, enum: [none, dealt, confirmed, removed, accused, share_lost], description: "After a complaint about the confirmed key, the dealer is `accused` and the complainer `share_lost`"}
         commitment: {type: string, enum: [not_required, none, pending, accepted, rejected]}
         cascade: {type: string, enum: [none, absent, ready, leased, under_review, accepted, excluded, out_of_attempts]}
-        decrypted: {type: boolean}
+        decrypted: {type: boolean, description: "Whether it has posted a share"}
     CascadeStep:
       type: object
       required: [node, attempt, start_time_ms, outcome]
@@ -632,7 +674,7 @@ components:
         start_time_ms: {$ref: "#/components/schemas/TimeMs"}
         end_time_ms: {$ref: "#/components/schemas/TimeMs"}
         outcome: {type: string, enum: [leased, expired, voided, pending, accepted, rejected]}
-        evidence: {type: string}
+        evidence: {type: string, description: "For an exclusion, the shuffle's log index and failed checks"}
     Waiting:
       type: object
       required: [nodes, since_time_ms, next_step]
@@ -646,21 +688,21 @@ components:
       properties:
         release: {type: string}
         nodes: {type: array, items: {$ref: "#/components/schemas/NodeHealth"}}
-        margins: {type: array, items: {$ref: "#/components/schemas/Margin"}}
+        margins: {type: array, items: {$ref: "#/components/schemas/Margin"}, description: "One element for each role and threshold still ahead"}
     NodeHealth:
       type: object
       required: [node, state, since_time_ms, missed_ceremony]
       properties:
         node: {$ref: "#/components/schemas/Node"}
         state: {type: string, enum: [ready, not_ready, unreachable, other_election]}
-        since_time_ms: {$ref: "#/components/schemas/TimeMs"}
-        release: {type: string}
-        alarm: {type: string}
+        since_time_ms: {$ref: "#/components/schemas/TimeMs", description: "By this replica's own clock"}
+        release: {type: string, description: "The node's claim"}
+        alarm: {type: string, description: "The node's claim"}
         missed_ceremony: {type: boolean}
-        voting: {type: boolean}
+        voting: {type: boolean, description: "Only for a replica"}
         duplicate_key: {type: boolean}
-        lacks_blobs: {type: boolean}
-        link_rate_mbps: {type: integer}
+        lacks_blobs: {type: boolean, description: "Only for a replica"}
+        link_rate_mbps: {type: integer, description: "A mixer's claim"}
     Margin:
       type: object
       required: [threshold, role, available_count, required_count, member_count]

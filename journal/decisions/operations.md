@@ -17,7 +17,7 @@ The first plan was for `restore` to mark the disk as old. An operator who copied
 rolled-back replica that believes itself intact, so `backup` marks the snapshot before it hashes the files.
 
 Backup takes about three times as long as `cp` and `sync` of the same files, and restore twice
-([figures](../../docs/operations.md#backup-and-restore)). Both start a JVM and sync each of 2,100 files and its directory, and backup
+([figures](#backup-figures)). Both start a JVM and sync each of 2,100 files and its directory, and backup
 also reads the database's checksums twice. Neither is on a critical path, so this was left.
 
 ## New addresses and certificates
@@ -42,3 +42,19 @@ the 15,733 receipts was missing. Each of nine stops by SIGTERM took under 0.4 s 
 
 In an earlier trial `preflight` seemed to hang. The trial's own JVM option had disabled the optimizing compiler, for which the
 vector kernels' warm-up waits.
+
+## Backup figures
+
+These are three runs on a running replica after an election with 2,000,000 voters and two trustees (2,106,000 log entries; 1,984 MiB,
+or 924 MiB without blobs). The machine had 8 AMD EPYC vCPUs and one disk, and the source was in the page cache.
+
+| Command | Time |
+| --- | --- |
+| `backup` | 6.7 to 8.0 s |
+| `backup --log-only` | 3.4 to 3.8 s |
+| `restore --check-only` | 1.5 to 1.6 s |
+| `restore` | 4.3 to 4.9 s |
+| `cp -r` and `sync`, for comparison | 2.1 to 2.3 s |
+
+Extrapolated by size, the 50 GB of 4,000,000 voters and 47 trustees take about 3 minutes to back up and 2 to restore, on disks that
+keep that rate.

@@ -13,7 +13,7 @@ No Bayer-Groth equation is merged with another, so this verifier has no weights 
 | Merged runs | About half (calculated) | Not built: it would share the audit's riskiest idea |
 | A young generation of 128 MiB | 530 to 550 µs for `list.sum` | Slower. The guess that garbage collection limits BigInt arithmetic was wrong |
 
-The measured run is in `docs/second-verifier.md`. Its archive came from the tests' `ProvingTrustees` and `TestArchive`. With 100,000 voters, the
+The measured run is in `docs/performance.md`. Its archive came from the tests' `ProvingTrustees` and `TestArchive`. With 100,000 voters, the
 same run took 114 s and 579 MiB, so time grew 9.3-fold. The main thread replays an entry in 35 µs, which is 160 s that more cores do not shorten.
 More than 2 threads have not been measured.
 

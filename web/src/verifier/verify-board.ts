@@ -1,4 +1,4 @@
-/** The steps of docs/specification.md, in order. */
+/** The steps of docs/specification/verification.md, in order. */
 import { formatCheckpoint, MAXIMUM_NOTE_BYTE_COUNT, parseCheckpoint } from "../protocol/checkpoint";
 import { decodeUtf8, hex, requireCheck, VerificationError } from "../protocol/encoding";
 import { POINT_BYTE_COUNT } from "../protocol/group";

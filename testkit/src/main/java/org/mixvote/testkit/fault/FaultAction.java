@@ -1,6 +1,6 @@
 package org.mixvote.testkit.fault;
 
-/** What a fault does to its node; docs/testing.md defines each action. */
+/** What a fault does to its node; testkit/README.md defines each action. */
 public enum FaultAction {
   KILL,
   PAUSE,

@@ -1,6 +1,6 @@
 package org.mixvote.testkit.fault;
 
-/** The variants of {@code withhold} and {@code cheat}; docs/testing.md defines each one. */
+/** The variants of {@code withhold} and {@code cheat}; testkit/README.md defines each one. */
 public enum FaultMode {
   SHUFFLE_OUTPUT(Operation.SHUFFLE),
   DECRYPTION_SHARE(Operation.DECRYPTION_SHARE),
