@@ -12,15 +12,20 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.mixvote.administration.registrar.RegistrarDirectory;
+import org.mixvote.client.statement.SignedStatement;
+import org.mixvote.client.statement.Statement;
 import org.mixvote.client.voting.CastOutcome;
 import org.mixvote.client.voting.VoterClient;
 import org.mixvote.common.Directories;
@@ -39,6 +44,7 @@ class ChangeRollCommandTest {
   private static final int ROLL_SIZE = 400;
 
   private static final int FIRST_REISSUED_ID = 10;
+  private static final String UNCONFIRMED_NOTE = "unconfirmed: the change may be logged";
   private static final String URL = " --url https://vote.example.org --format csv";
 
   @TempDir Path directory;
@@ -112,6 +118,7 @@ class ChangeRollCommandTest {
         .assertFailure(1, "reissue.revoked");
     assertVoterCanCheckTheRevocation();
     assertLaterBatchesUseTheReissuedKeys();
+    assertLoggedRevocationCannotBeReportedAsRefused();
     assertForgedOutcomesAreRefused();
     election
         .runBoardCommand(election.signOrder("cancel", "order", "--reason Test"))
@@ -122,6 +129,14 @@ class ChangeRollCommandTest {
             "original roll: 400. Revoked as no longer eligible: 2. Revoked to vote on paper: 1.",
             "Replacements of codes: 391.",
             "Ballots cast with replacement codes: 1.");
+
+    writeList("late", "id,change\nV7,paper\nV8,reissue\n");
+    signList("late", "late", 0, "").assertSuccess();
+    signList("late", "late", 1, "").assertSuccess();
+    submitBatch("late", "").assertSuccess();
+    assertThat(reportRows("late", "late")).containsExactly("2 polls_closed", "3 polls_closed");
+    assertThat(readReportRow("late", "late", 0)).doesNotContain(UNCONFIRMED_NOTE);
+    assertThat(readReportRow("late", "late", 1)).contains(UNCONFIRMED_NOTE);
   }
 
   @Test
@@ -195,6 +210,79 @@ class ChangeRollCommandTest {
     writeLetters("first", "V10", 389);
   }
 
+  /** V0 is revoked by the batch, and V2 has a ballot. */
+  private void assertLoggedRevocationCannotBeReportedAsRefused() throws IOException {
+    for (String outcome : List.of("already_voted", "already_revoked", "polls_closed")) {
+      forgeOutcome("V0", outcome, null);
+      assertForgeryIsRefused("has no statements");
+    }
+    List<String> revokedStatements = fetchStatements("V0");
+    forgeOutcome("V0", "already_voted", revokedStatements);
+    assertForgeryIsRefused("do not prove the outcome already_voted");
+    List<String> votedStatements = fetchStatements("V2");
+    forgeOutcome("V0", "already_voted", votedStatements);
+    assertForgeryIsRefused("not on the voter number");
+    forgeOutcome("V7", "polls_closed", fetchStatements("V7"));
+    assertForgeryIsRefused("do not prove the outcome polls_closed");
+
+    String first = votedStatements.getFirst();
+    forgeOutcome("V2", "already_voted", List.of(first, first));
+    assertForgeryIsRefused("1 replicas signed");
+    List<String> mixedStatements = new ArrayList<>(revokedStatements);
+    mixedStatements.set(0, first);
+    forgeOutcome("V2", "already_voted", mixedStatements);
+    assertForgeryIsRefused("statements differ");
+    Statement content = SignedStatement.fromBase64(first).statement();
+    forgeOutcome(
+        "V2",
+        "already_voted",
+        revokedStatements.stream()
+            .map(SignedStatement::fromBase64)
+            .map(signed -> new SignedStatement(signed.context(), content, signed.signature()))
+            .map(SignedStatement::toBase64)
+            .toList());
+    assertForgeryIsRefused("signature");
+
+    forgeOutcome("V0", "already_revoked", revokedStatements);
+    assertThat(readReportRow("first", "forged", 0)).contains("reason paper, log entry");
+    forgeOutcome("V0", "outdated_key", null);
+    assertThat(readReportRow("first", "forged", 0)).contains(UNCONFIRMED_NOTE);
+  }
+
+  /** Writes the batch {@code forged}, whose only line is a revocation of {@code id}. */
+  private void forgeOutcome(String id, String outcome, @Nullable List<String> statements)
+      throws IOException {
+    Map<String, Object> line =
+        new HashMap<>(
+            Map.of("voter_number", findRollIndex(id), "change", "paper", "outcome", outcome));
+    if (statements != null) {
+      line.put("statements", statements);
+    }
+    String header = Files.readAllLines(directory.resolve("first.jsonl")).getFirst();
+    Files.write(
+        directory.resolve("forged.jsonl"),
+        List.of(
+            header.replaceFirst("\"change_count\":\\d+", "\"change_count\":1"),
+            new String(Json.encode(line), UTF_8)));
+  }
+
+  private void assertForgeryIsRefused(String expectedMessage) {
+    runReport("first", "forged", createFileName()).assertFailure(1, expectedMessage);
+  }
+
+  private List<String> fetchStatements(String id) throws IOException {
+    try (VoterClient client = election.connectClient()) {
+      return client
+          .getQueries()
+          .lookUpCredentials(findRollIndex(id), 1, Optional.empty(), REQUEST_TIMEOUT)
+          .join()
+          .statements()
+          .stream()
+          .map(SignedStatement::toBase64)
+          .toList();
+    }
+  }
+
   private void assertForgedOutcomesAreRefused() throws IOException {
     String text = Files.readString(directory.resolve("first.jsonl"));
     for (String forged :
@@ -235,6 +323,12 @@ class ChangeRollCommandTest {
     return election.runCommand(
         "change-roll report ./%s.csv --outcomes ./%s.jsonl --report ./%s --data-directory ./data-1 --manifest ./manifest.json"
             .formatted(list, batch, reportName));
+  }
+
+  private String readReportRow(String list, String batch, int rowIndex) throws IOException {
+    String reportName = createFileName();
+    runReport(list, batch, reportName).assertSuccess();
+    return Files.readAllLines(directory.resolve(reportName)).get(1 + rowIndex);
   }
 
   /** Returns the line number and the outcome of each row. */

@@ -8,6 +8,7 @@ import java.io.IOException;
 import java.nio.file.FileAlreadyExistsException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
@@ -18,6 +19,7 @@ import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
 import org.mixvote.administration.rollchange.BatchSignatures.SignedChange;
 import org.mixvote.client.board.RollChangeClient;
+import org.mixvote.client.query.BoardQueries;
 import org.mixvote.common.DurableFiles;
 import org.mixvote.common.Hash;
 import org.mixvote.common.MalformedDataException;
@@ -30,16 +32,27 @@ import org.mixvote.tlog.checkpoint.Receipt;
 
 /**
  * What the board did with each change of a batch, by roll index. A logged change has a verified
- * receipt; any other outcome is the submitter's word. Its file has one JSON object in each line.
+ * receipt, and the final refusal of a revocation has a {@link RefusalProof}; any other outcome is
+ * the submitter's unsigned claim. Its file has one JSON object in each line.
  */
 public final class BatchOutcomes {
   private static final int FORMAT_VERSION = 1;
 
   /** The outcome of one change. {@code receipt} is present exactly if the change is logged. */
-  public record Result(ChangeOutcome outcome, Optional<Receipt> receipt) {
+  record Result(ChangeOutcome outcome, Optional<Receipt> receipt, Optional<RefusalProof> proof) {
+    static Result ofClaim(ChangeOutcome outcome) {
+      return new Result(outcome, Optional.empty(), Optional.empty());
+    }
+
     String formatDetail() {
       return outcome.getExplanation()
-          + receipt.map(logged -> " (log entry %s)".formatted(logged.getIndex())).orElse("");
+          + receipt
+              .map(logged -> " (log entry %s)".formatted(logged.getIndex()))
+              .or(() -> proof.map(RefusalProof::formatRevocation))
+              .orElse(
+                  outcome == ChangeOutcome.PENDING
+                      ? ""
+                      : " (unconfirmed: the change may be logged, unless you ran 'change-roll submit' yourself)");
     }
   }
 
@@ -52,7 +65,11 @@ public final class BatchOutcomes {
   }
 
   private record Line(
-      int voterNumber, ChangeKind change, ChangeOutcome outcome, @Nullable String receipt) {}
+      int voterNumber,
+      ChangeKind change,
+      ChangeOutcome outcome,
+      @Nullable String receipt,
+      @Nullable List<String> statements) {}
 
   private final Manifest manifest;
   private final SortedMap<Change, Result> results =
@@ -69,14 +86,17 @@ public final class BatchOutcomes {
     for (SignedChange change : changes) {
       outcomes.results.put(
           new Change(change.rollIndex(), change.kind()),
-          new Result(
-              change.entry().isPresent() ? ChangeOutcome.PENDING : ChangeOutcome.NOT_SIGNED_BY_ALL,
-              Optional.empty()));
+          Result.ofClaim(
+              change.entry().isPresent()
+                  ? ChangeOutcome.PENDING
+                  : ChangeOutcome.NOT_SIGNED_BY_ALL));
     }
     return outcomes;
   }
 
-  /** Reads a file, and verifies that each receipt proves the change of its line. */
+  /**
+   * Reads a file, and verifies that the receipt or the statements of each line prove its outcome.
+   */
   public static BatchOutcomes readFile(Path file, Manifest manifest) throws IOException {
     BatchOutcomes outcomes = new BatchOutcomes(manifest);
     CheckpointVerifier verifier = new CheckpointVerifier(manifest.getLogIdentity());
@@ -126,7 +146,12 @@ public final class BatchOutcomes {
             Change change = entry.getKey();
             output.write(
                 Json.encode(
-                    new Line(change.rollIndex(), change.kind(), result.outcome(), receiptText)));
+                    new Line(
+                        change.rollIndex(),
+                        change.kind(),
+                        result.outcome(),
+                        receiptText,
+                        result.proof().map(RefusalProof::statements).orElse(null))));
             output.write('\n');
           }
         });
@@ -139,6 +164,8 @@ public final class BatchOutcomes {
   public void submitChanges(
       List<SignedChange> changes,
       RollChangeClient client,
+      BoardQueries queries,
+      Duration timeout,
       BiConsumer<Integer, Integer> progressListener)
       throws IOException {
     List<SignedChange> pending =
@@ -148,20 +175,35 @@ public final class BatchOutcomes {
                     findResult(change.rollIndex(), change.kind()).orElseThrow().outcome()
                         == ChangeOutcome.PENDING)
             .toList();
+    SortedMap<Integer, Change> unprovenRefusals = new TreeMap<>();
     client.submitEntries(
         pending.stream().map(change -> change.entry().orElseThrow().toEntry()).toList(),
-        (index, result) -> {
-          SignedChange change = pending.get(index);
-          results.put(
-              new Change(change.rollIndex(), change.kind()),
-              switch (result) {
+        (index, reply) -> {
+          Change change = new Change(pending.get(index).rollIndex(), pending.get(index).kind());
+          Result result =
+              switch (reply) {
                 case RollChangeClient.Result.Logged(Receipt receipt) ->
-                    new Result(getLoggedOutcome(change.kind()), Optional.of(receipt));
+                    new Result(
+                        getLoggedOutcome(change.kind()), Optional.of(receipt), Optional.empty());
                 case RollChangeClient.Result.Refused refused ->
-                    new Result(ChangeOutcome.ofRefusal(refused.code()), Optional.empty());
-              });
+                    Result.ofClaim(ChangeOutcome.ofRefusal(refused.code()));
+              };
+          if (RefusalProof.isRequired(change.kind(), result.outcome())) {
+            unprovenRefusals.put(change.rollIndex(), change);
+          } else {
+            results.put(change, result);
+          }
           progressListener.accept(index + 1, pending.size());
         });
+    RefusalProof.fetchProofs(
+        queries,
+        List.copyOf(unprovenRefusals.keySet()),
+        timeout,
+        (rollIndex, proof) ->
+            results.put(
+                unprovenRefusals.get(rollIndex),
+                new Result(
+                    proof.findOutcome().orElseThrow(), Optional.empty(), Optional.of(proof))));
   }
 
   /**
@@ -190,7 +232,7 @@ public final class BatchOutcomes {
     rescheduleCount = earlier.rescheduleCount;
   }
 
-  public Optional<Result> findResult(int rollIndex, ChangeKind kind) {
+  Optional<Result> findResult(int rollIndex, ChangeKind kind) {
     return Optional.ofNullable(results.get(new Change(rollIndex, kind)));
   }
 
@@ -230,7 +272,19 @@ public final class BatchOutcomes {
     } else if (line.outcome().isLogged()) {
       throw new MalformedDataException("the outcome %s has no receipt".formatted(line.outcome()));
     }
-    results.put(new Change(line.voterNumber(), line.change()), new Result(line.outcome(), receipt));
+    Optional<RefusalProof> proof =
+        Optional.ofNullable(line.statements())
+            .map(
+                texts ->
+                    RefusalProof.verifyStatements(
+                        texts, line.voterNumber(), line.outcome(), verifier));
+    if (proof.isPresent() != RefusalProof.isRequired(line.change(), line.outcome())) {
+      throw new MalformedDataException(
+          "the change %s with the outcome %s has %s statements"
+              .formatted(line.change(), line.outcome(), proof.isPresent() ? "unexpected" : "no"));
+    }
+    results.put(
+        new Change(line.voterNumber(), line.change()), new Result(line.outcome(), receipt, proof));
   }
 
   private static ChangeOutcome getLoggedOutcome(ChangeKind kind) {

@@ -30,6 +30,7 @@ import org.mixvote.cli.setup.LetterOptions;
 import org.mixvote.cli.setup.LettersCommand;
 import org.mixvote.cli.setup.RegistrarDirectoryOption;
 import org.mixvote.client.board.RollChangeClient;
+import org.mixvote.client.voting.VoterClient;
 import org.mixvote.common.VerificationException;
 import org.mixvote.election.manifest.Manifest;
 import org.mixvote.election.manifest.Roll;
@@ -184,11 +185,14 @@ public final class ChangeRollCommand {
       Progress progress = new Progress(output::printProgress);
       try (RollChangeClient client =
               new RollChangeClient(vertx, manifest, board.listReplicaUrls(), board.getTimeout());
+          VoterClient lookupClient = VoterClient.connect(vertx, manifest, board.listReplicaUrls());
           ProposalClient scheduleClient =
               new ProposalClient(manifest, board.listReplicaUrls(), board.getTimeout())) {
         outcomes.submitChanges(
             changes,
             client,
+            lookupClient.getQueries(),
+            board.getTimeout(),
             (count, totalCount) -> progress.reportCount("changes", count, totalCount));
         scheduleClient
             .fetchSchedule(warning -> output.printProgress("warning: " + warning))
@@ -210,7 +214,7 @@ public final class ChangeRollCommand {
 
   @Command(
       name = "report",
-      description = "Verify the receipts, and report the outcome of each row.")
+      description = "Verify the receipts and statements, and report the outcome of each row.")
   static final class Report implements Callable<Integer> {
     @Mixin ChangeListOptions list;
     @Mixin ManifestOptions manifestOptions;
