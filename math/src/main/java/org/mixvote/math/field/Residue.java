@@ -119,14 +119,32 @@ public final class Residue {
    * Computes column by column, using that p = -1 mod 2^54 and that p + 1 has the limbs 0, 2^42, 0,
    * 2^30 and 2^40 - 2^8. Unrolled, it is also too large for C2 to inline into the point formulas,
    * where it would spill registers.
+   *
+   * <p>With B = 2^54, it sums {@code this * b + m * p}, where m has the limbs {@code m0..m4}. Each
+   * product of two limbs is split into a quotient by B and a remainder in [0, B). After column k:
+   *
+   * <ul>
+   *   <li>{@code high_k} is the sum of the quotients of weight B^k, which column k + 1 adds.
+   *   <li>{@code t_k} is the sum of the remainders of weight B^k and of what column k - 1 left. Its
+   *       terms may wrap, but the sum is exact, because it has at most 58 bits.
+   *   <li>For k <= 4, {@code m_k = t_k mod B}. Since {@code m_k * p = m_k * (p + 1) - m_k}, that
+   *       remainder cancels, and only {@code t_k >> 54} is carried. The product with p + 1 enters
+   *       columns k + 1 to k + 5.
+   * </ul>
+   *
+   * <p>Columns 5 to 9 hold the sum divided by R. For operands within 64 p, it lies between -p / 4
+   * and 1.25 p. The assertions, which only tests enable, state the bounds of each step.
    */
   private Residue multiplyInField(Residue b) {
+    assert fitsBits(limb4, 46) && fitsBits(b.limb4, 46) : "an operand exceeds 2^262, about 64 p";
     long high0 = multiplyHigh(limb0, b.limb0);
     long t0 = limb0 * b.limb0 - (high0 << LIMB_BITS);
+    assert fitsBits(t0, 54) && fitsBits(high0, 54);
     long m0 = t0 & LIMB_MASK;
     long high1 = multiplyHigh(limb0, b.limb1) + multiplyHigh(limb1, b.limb0);
     long t1 = limb0 * b.limb1 + limb1 * b.limb0 - (high1 << LIMB_BITS) + high0 + (t0 >> LIMB_BITS);
     t1 += ((m0 << 42) & LIMB_MASK);
+    assert fitsBits(t1, 56) && fitsBits(high1, 55);
     long m1 = t1 & LIMB_MASK;
     long high2 =
         multiplyHigh(limb0, b.limb2) + multiplyHigh(limb1, b.limb1) + multiplyHigh(limb2, b.limb0);
@@ -138,6 +156,7 @@ public final class Residue {
             + high1
             + (t1 >> LIMB_BITS);
     t2 += ((m1 << 42) & LIMB_MASK) + (m0 >>> 12);
+    assert fitsBits(t2, 57) && fitsBits(high2, 56);
     long m2 = t2 & LIMB_MASK;
     long high3 =
         multiplyHigh(limb0, b.limb3)
@@ -153,6 +172,7 @@ public final class Residue {
             + high2
             + (t2 >> LIMB_BITS);
     t3 += ((m2 << 42) & LIMB_MASK) + (m1 >>> 12) + ((m0 << 30) & LIMB_MASK);
+    assert fitsBits(t3, 58) && fitsBits(high3, 56);
     long m3 = t3 & LIMB_MASK;
     long high4 =
         multiplyHigh(limb0, b.limb4)
@@ -172,6 +192,7 @@ public final class Residue {
             + high3
             + (t3 >> LIMB_BITS);
     t4 += ((m3 << 42) & LIMB_MASK) + (m2 >>> 12) + ((m1 << 30) & LIMB_MASK) + (m0 >>> 24);
+    assert fitsBits(t4, 58) && fitsBits(high4, 56);
     long m4 = t4 & LIMB_MASK;
     long high5 =
         multiplyHigh(limb1, b.limb4)
@@ -189,6 +210,8 @@ public final class Residue {
             + high4
             + (t4 >> LIMB_BITS);
     t5 += ((m4 << 42) & LIMB_MASK) + (m3 >>> 12) + ((m2 << 30) & LIMB_MASK) + (m1 >>> 24);
+    assert fitsBits(t5, 58) && fitsBits(high5, 56);
+    // The constructor propagates the carries from column 5 on.
     long high6 =
         multiplyHigh(limb2, b.limb4)
             + multiplyHigh(limb3, b.limb3)
@@ -202,6 +225,7 @@ public final class Residue {
             - (high6 << LIMB_BITS)
             + high5;
     t6 += (m4 >>> 12) + ((m3 << 30) & LIMB_MASK) + (m2 >>> 24);
+    assert fitsBits(t6, 57) && fitsBits(high6, 55);
     long high7 =
         multiplyHigh(limb3, b.limb4)
             + multiplyHigh(limb4, b.limb3)
@@ -209,9 +233,11 @@ public final class Residue {
     long t7 =
         limb3 * b.limb4 + limb4 * b.limb3 + FIELD_TOP_LIMB * m3 - (high7 << LIMB_BITS) + high6;
     t7 += ((m4 << 30) & LIMB_MASK) + (m3 >>> 24);
+    assert fitsBits(t7, 57) && fitsBits(high7, 49);
     long high8 = multiplyHigh(limb4, b.limb4) + multiplyHigh(FIELD_TOP_LIMB, m4);
     long t8 = limb4 * b.limb4 + FIELD_TOP_LIMB * m4 - (high8 << LIMB_BITS) + high7;
     t8 += (m4 >>> 24);
+    assert fitsBits(t8, 56) && fitsBits(high8, 41);
     return new Residue(modulus, t5, t6, t7, t8, high8);
   }
 
@@ -303,6 +329,11 @@ public final class Residue {
       case 3 -> limb3;
       default -> limb4;
     };
+  }
+
+  /** Tells whether {@code -2^bitCount <= value < 2^bitCount}. */
+  private static boolean fitsBits(long value, int bitCount) {
+    return value >> bitCount == value >> (Long.SIZE - 1);
   }
 
   /** Returns {@code floor(left * right / 2^54)}; the wrapped product supplies the remainder. */
