@@ -108,7 +108,7 @@ public final class TestSetup {
         data,
         draft,
         key,
-        new VoterList(listFile, ListOptions.DEFAULT),
+        new VoterList(listFile, ListOptions.DEFAULT, ProgressListener.NONE),
         Optional.empty(),
         directory.resolve("report-" + name),
         _ -> {});

@@ -33,6 +33,7 @@ import org.mixvote.replica.Replica;
 import org.mixvote.replica.ReplicaConfiguration;
 import org.mixvote.replica.ReplicaDecorator;
 import org.mixvote.transport.VertxFactory;
+import org.mixvote.transport.admission.TrustedProxies;
 import org.mixvote.transport.http.HttpEndpoint;
 import org.mixvote.trustee.mixer.Mixer;
 import org.mixvote.trustee.mixer.MixerConfiguration;
@@ -128,7 +129,8 @@ final class OfficeElection implements AutoCloseable {
               directory.resolve("roll-0"),
               directory.resolve("replica-" + index),
               Optional.empty(),
-              Optional.empty());
+              Optional.empty(),
+              TrustedProxies.NONE);
       nodes.addResource(Replica.start(configuration, ReplicaDecorator.NONE, clock));
     }
   }

@@ -36,6 +36,7 @@ import org.mixvote.replica.Replica;
 import org.mixvote.replica.ReplicaConfiguration;
 import org.mixvote.replica.ReplicaDecorator;
 import org.mixvote.transport.VertxFactory;
+import org.mixvote.transport.admission.TrustedProxies;
 import org.mixvote.transport.http.HttpEndpoint;
 import org.mixvote.trustee.mixer.Mixer;
 import org.mixvote.trustee.mixer.MixerConfiguration;
@@ -263,7 +264,8 @@ class OutageCommandTest {
               directory.resolve("roll"),
               directory.resolve("replica-" + index),
               Optional.empty(),
-              Optional.empty());
+              Optional.empty(),
+              TrustedProxies.NONE);
       nodes.addResource(Replica.start(configuration, ReplicaDecorator.NONE, clock));
     }
   }

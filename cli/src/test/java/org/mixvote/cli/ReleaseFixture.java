@@ -24,6 +24,7 @@ import org.mixvote.node.directory.PinnedNode;
 import org.mixvote.replica.Replica;
 import org.mixvote.replica.ReplicaConfiguration;
 import org.mixvote.replica.ReplicaDecorator;
+import org.mixvote.transport.admission.TrustedProxies;
 
 /**
  * A writable copy of the election in {@code fixtures/RELEASE}, with one directory for each party.
@@ -73,7 +74,8 @@ record ReleaseFixture(Path root) {
             settings.files().get(NodeFile.ROLL),
             settings.dataDirectory(),
             Optional.empty(),
-            Optional.empty());
+            Optional.empty(),
+            TrustedProxies.NONE);
     return Replica.start(configuration, ReplicaDecorator.NONE, clock);
   }
 

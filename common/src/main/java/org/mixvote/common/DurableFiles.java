@@ -167,14 +167,6 @@ public final class DurableFiles {
     syncPath(directory);
   }
 
-  /** Makes {@code directory} and every file and directory below it durable. */
-  public static void syncTree(Path directory) throws IOException {
-    for (Path path : Directories.walkContent(directory)) {
-      syncPath(path);
-    }
-    syncPath(directory);
-  }
-
   /**
    * Returns {@code failure} with {@code path} in its message. The JDK names the path only if
    * opening fails, not if a write finds the disk full.

@@ -97,12 +97,10 @@ public final class Replica implements AutoCloseable {
     return dataDirectory.resolve("board");
   }
 
-  /** Replays the log and binds all listeners. The replica answers clients once it has rejoined. */
-  public static Replica start(ReplicaConfiguration configuration) throws IOException {
-    return start(configuration, ReplicaDecorator.NONE, Clock.systemUTC());
-  }
-
-  /** Starts a decorated replica, with {@code clock} as the source of ticks. */
+  /**
+   * Replays the log and binds all listeners, with {@code clock} as the source of ticks. The replica
+   * answers clients once it has rejoined.
+   */
   public static Replica start(
       ReplicaConfiguration configuration, ReplicaDecorator decorator, Clock clock)
       throws IOException {

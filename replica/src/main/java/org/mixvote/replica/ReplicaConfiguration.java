@@ -32,26 +32,6 @@ public record ReplicaConfiguration(
     requireReplicaIndex(manifest, key);
   }
 
-  /** Configures a replica to which clients connect directly. */
-  public ReplicaConfiguration(
-      Manifest manifest,
-      AddressSource addresses,
-      KeyFile key,
-      Path rollFile,
-      Path dataDirectory,
-      Optional<PublicCertificate> publicCertificate,
-      Optional<VotingPage> votingPage) {
-    this(
-        manifest,
-        addresses,
-        key,
-        rollFile,
-        dataDirectory,
-        publicCertificate,
-        votingPage,
-        TrustedProxies.NONE);
-  }
-
   static int requireReplicaIndex(Manifest manifest, KeyFile key) {
     if (key.getRole() != Role.REPLICA) {
       throw new VerificationException(

@@ -35,6 +35,7 @@ import org.mixvote.election.testing.TestElection;
 import org.mixvote.replica.page.VotingPage;
 import org.mixvote.transport.Futures;
 import org.mixvote.transport.VertxFactory;
+import org.mixvote.transport.admission.TrustedProxies;
 import org.mixvote.transport.http.HttpEndpoint;
 import org.mixvote.transport.http.HttpStatusException;
 import org.mixvote.transport.http.Response;
@@ -163,7 +164,8 @@ final class LocalElection implements AutoCloseable {
                 directory.resolve("roll"),
                 directory.resolve("replica-" + index),
                 certificate,
-                page),
+                page,
+                TrustedProxies.NONE),
             decorator,
             clock);
     resources.addResource(replica);

@@ -10,6 +10,7 @@ import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
+import java.time.Clock;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
@@ -36,6 +37,7 @@ import org.mixvote.election.participant.ReplicaAddresses;
 import org.mixvote.election.participant.Role;
 import org.mixvote.election.participant.TrusteeId;
 import org.mixvote.election.testing.TestElection;
+import org.mixvote.transport.admission.TrustedProxies;
 import org.mixvote.transport.http.HttpEndpoint;
 import org.mixvote.trustee.TrusteeDecorator;
 import org.mixvote.trustee.board.TrusteeBoard;
@@ -291,7 +293,10 @@ class NodeHealthTest {
                       directory.resolve("roll"),
                       directory.resolve("second-replica"),
                       Optional.empty(),
-                      Optional.empty()))) {
+                      Optional.empty(),
+                      TrustedProxies.NONE),
+                  ReplicaDecorator.NONE,
+                  Clock.systemUTC())) {
         List<String> expectedProblems =
             List.of("the key of mixer 0 runs twice", "the key of replica 0 runs twice");
         ElectionStatus status =

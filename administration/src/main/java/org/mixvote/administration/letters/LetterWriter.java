@@ -34,7 +34,6 @@ import org.mixvote.administration.voters.Voter;
 import org.mixvote.common.DurableFiles;
 import org.mixvote.common.VerificationException;
 import org.mixvote.crypto.credential.VoterCode;
-import org.mixvote.crypto.records.IndexRange;
 import org.mixvote.election.entry.ElectionEntry;
 import org.mixvote.election.entry.ReissueEntry;
 import org.mixvote.math.Parallelism;
@@ -86,15 +85,6 @@ public final class LetterWriter {
 
   public int getDefaultBatchSize() {
     return format.getDefaultBatchSize();
-  }
-
-  /** Writes the latest letter of each voter in {@code range} to a new directory. */
-  public Summary writeBatches(
-      IndexRange range, int batchSize, Path outputDirectory, IntConsumer progressListener)
-      throws IOException {
-    BitSet rollIndexes = new BitSet();
-    rollIndexes.set(range.from(), range.to());
-    return writeBatches(rollIndexes, batchSize, outputDirectory, progressListener);
   }
 
   /** Writes the latest letter of each voter in {@code rollIndexes} to a new directory. */

@@ -37,12 +37,10 @@ public final class CertifiedResult {
                         "result.unverified", report.getFailure().orElseThrow())));
   }
 
-  /** Writes JSON, CSV and a certificate in each language to a new directory; returns the names. */
-  public List<String> writeFiles(Path outputDirectory, SpreadsheetCsv csv) throws IOException {
-    return writeFiles(outputDirectory, csv, Optional.empty());
-  }
-
-  /** The certificates state times in {@code zone}, or else at the manifest's UTC offsets. */
+  /**
+   * Writes JSON, CSV and a certificate in each language to a new directory; returns the names. The
+   * certificates state times in {@code zone}, or else at the manifest's UTC offsets.
+   */
   public List<String> writeFiles(Path outputDirectory, SpreadsheetCsv csv, Optional<ZoneId> zone)
       throws IOException {
     ZoneId openingZone = zone.orElse(election.manifest().getOpeningTime().getOffset());

@@ -23,24 +23,15 @@ public record VoterList(Path file, ListOptions options, ProgressListener progres
   /** 1 KiB for each voter of the largest roll. */
   static final long MAXIMUM_BYTE_COUNT = 64L << 30;
 
-  public VoterList(Path file, ListOptions options) {
-    this(file, options, ProgressListener.NONE);
-  }
-
   /** Checks every row, and creates {@code reportFile}. */
   public ImportSummary checkRows(Path reportFile) throws IOException {
     return readRows(
         AssignmentKey.generate(), Optional.empty(), reportFile, OutputStream.nullOutputStream());
   }
 
-  /** Like {@link #checkRows}, and writes the accepted voters to a new {@link VoterStore} file. */
-  public ImportSummary importRows(AssignmentKey key, Path reportFile, Path storeFile)
-      throws IOException {
-    return importRows(key, Optional.empty(), reportFile, storeFile);
-  }
-
   /**
-   * With an {@code issued} assignment, accepts its voters and no others: see {@link IssuedRoll}.
+   * Like {@link #checkRows}, and writes the accepted voters to a new {@link VoterStore} file. With
+   * an {@code issued} assignment, accepts its voters and no others: see {@link IssuedRoll}.
    */
   public ImportSummary importRows(
       AssignmentKey key, Optional<Assignment> issued, Path reportFile, Path storeFile)

@@ -18,6 +18,7 @@ import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.time.Instant;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -39,7 +40,6 @@ import org.mixvote.administration.voters.Voter;
 import org.mixvote.common.Hash;
 import org.mixvote.crypto.credential.CredentialKey;
 import org.mixvote.crypto.credential.VoterCode;
-import org.mixvote.crypto.records.IndexRange;
 import org.mixvote.election.entry.Reschedule;
 
 class LetterWriterTest {
@@ -229,7 +229,7 @@ class LetterWriterTest {
     Path output = directory.resolve("letter-" + rollIndex);
     new LetterWriter(
             setup.getRegistrar(1), mailing, new PrintFormat(mailing, PrintFormat.Size.STANDARD))
-        .writeBatches(new IndexRange(rollIndex, rollIndex + 1), 1000, output, _ -> {});
+        .writeBatches(selectRange(rollIndex, rollIndex + 1), 1000, output, _ -> {});
     return output.resolve("letters-%1$08d-%1$08d.html".formatted(rollIndex));
   }
 
@@ -242,7 +242,7 @@ class LetterWriterTest {
     LetterWriter.Summary summary =
         new LetterWriter(
                 setup.getRegistrar(registrarIndex), mailing, new MailMergeFormat(mailing, csv))
-            .writeBatches(new IndexRange(0, TestSetup.ROLL_SIZE), 5, output, _ -> {});
+            .writeBatches(selectRange(0, TestSetup.ROLL_SIZE), 5, output, _ -> {});
     assertThat(summary.firstVoterByScript()).containsOnlyKeys("ARABIC", "HAN");
     assertThat(summary.fallbackCounts()).isEqualTo(Map.of("ja", 1L));
     List<CSVRecord> rows = new ArrayList<>();
@@ -258,5 +258,11 @@ class LetterWriterTest {
       }
     }
     return rows;
+  }
+
+  private static BitSet selectRange(int fromIndex, int toIndex) {
+    BitSet rollIndexes = new BitSet();
+    rollIndexes.set(fromIndex, toIndex);
+    return rollIndexes;
   }
 }

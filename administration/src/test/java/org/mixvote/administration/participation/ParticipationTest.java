@@ -10,6 +10,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
+import java.util.Optional;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -142,9 +143,12 @@ class ParticipationTest {
         Files.writeString(
             directory.resolve("register"),
             "id,name,address\n1.23,Ann,Way\n12/3,Bob,Way\nÄ-5,Eve,Way\n4-5,Ida,Way\n4.5,Max,Way");
-    new VoterList(register, ListOptions.DEFAULT)
+    new VoterList(register, ListOptions.DEFAULT, ProgressListener.NONE)
         .importRows(
-            AssignmentKey.generate(), directory.resolve("report"), directory.resolve("store"));
+            AssignmentKey.generate(),
+            Optional.empty(),
+            directory.resolve("report"),
+            directory.resolve("store"));
     VoterStore voters = new VoterStore(directory.resolve("store"), 5);
     BitSet ballotIndexes = new BitSet();
     for (String name : List.of("Ann", "Ida")) {

@@ -106,7 +106,10 @@ class ProposalTest {
         new CredentialView(
             new PollState(PollState.Stage.OPEN, Optional.empty()),
             new CredentialRecord(
-                getCurrentKey(5), Optional.of(new LoggedBallot(Hash.compute(), 7))));
+                getCurrentKey(5),
+                Optional.of(new LoggedBallot(Hash.compute(), 7)),
+                Optional.empty(),
+                Optional.empty()));
     Manifest withoutRevoting = TestSetup.KEYS.createBuilder().setRevotingAllowed(false).build();
 
     assertThat(ReissueProposal.create(manifest, 5, view).voterNumber()).isEqualTo(5);
@@ -206,7 +209,8 @@ class ProposalTest {
         rollIndex,
         new CredentialView(
             new PollState(stage, Optional.empty()),
-            new CredentialRecord(getCurrentKey(rollIndex), Optional.empty())));
+            new CredentialRecord(
+                getCurrentKey(rollIndex), Optional.empty(), Optional.empty(), Optional.empty())));
   }
 
   private byte[] getCurrentKey(int rollIndex) {

@@ -130,7 +130,8 @@ class RebuildTest {
                         Files.writeString(
                             directory.resolve("list"),
                             "id,name,address,language\n" + String.join("\n", rows)),
-                        ListOptions.DEFAULT),
+                        ListOptions.DEFAULT,
+                        ProgressListener.NONE),
                     Optional.of(issued.getAssignment()),
                     directory.resolve("report"),
                     _ -> {})
@@ -271,7 +272,8 @@ class RebuildTest {
         directory.resolve("rebuilt"),
         original.getDraft(),
         original.getKey(),
-        new VoterList(Files.writeString(directory.resolve("list"), text), options),
+        new VoterList(
+            Files.writeString(directory.resolve("list"), text), options, ProgressListener.NONE),
         Optional.of(
             RollSigning.readIssuedAssignment(
                 original.getDraft(),

@@ -69,7 +69,7 @@ class CertifiedResultTest {
     trustees.certifyTally(createTally(2, 1));
     Path output = directory.resolve("result");
 
-    auditElection().writeFiles(output, SpreadsheetCsv.SEMICOLON);
+    auditElection().writeFiles(output, SpreadsheetCsv.SEMICOLON, Optional.empty());
 
     JsonNode json = Json.decode(Files.readAllBytes(output.resolve("result.json")), JsonNode.class);
     assertThat(
@@ -235,7 +235,7 @@ class CertifiedResultTest {
 
   private Path exportFiles(String directoryName) throws IOException {
     Path output = directory.resolve(directoryName);
-    auditElection().writeFiles(output, SpreadsheetCsv.COMMA);
+    auditElection().writeFiles(output, SpreadsheetCsv.COMMA, Optional.empty());
     return output;
   }
 

@@ -9,6 +9,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import org.mixvote.common.ProgressListener;
 
 /** The result of importing a list. An envelope's lines are joined with slashes. */
 record ImportedList(ImportSummary summary, List<String> ids, List<String> envelopes) {
@@ -39,9 +40,13 @@ record ImportedList(ImportSummary summary, List<String> ids, List<String> envelo
         new VoterList(
                 Files.writeString(directory.resolve("list"), text),
                 new ListOptions(
-                    Map.of(), filters, List.of(), UTF_8, true, allowsShortRows, Optional.empty()))
+                    Map.of(), filters, List.of(), UTF_8, true, allowsShortRows, Optional.empty()),
+                ProgressListener.NONE)
             .importRows(
-                AssignmentKey.generate(), directory.resolve("report"), directory.resolve("store"));
+                AssignmentKey.generate(),
+                Optional.empty(),
+                directory.resolve("report"),
+                directory.resolve("store"));
     List<Voter> voters = new ArrayList<>();
     new VoterStore(directory.resolve("store"), summary.acceptedCount())
         .readVoters(_ -> true, entry -> voters.add(entry.voter()));

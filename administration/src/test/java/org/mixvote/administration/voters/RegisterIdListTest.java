@@ -10,6 +10,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -69,9 +70,12 @@ class RegisterIdListTest {
     Path list =
         Files.writeString(
             directory.resolve("list"), "id,name,address\n1-23,Ann,Way\n12-3,Bob,Way\n4-5,Eve,Way");
-    new VoterList(list, ListOptions.DEFAULT)
+    new VoterList(list, ListOptions.DEFAULT, ProgressListener.NONE)
         .importRows(
-            AssignmentKey.generate(), directory.resolve("report"), directory.resolve("store"));
+            AssignmentKey.generate(),
+            Optional.empty(),
+            directory.resolve("report"),
+            directory.resolve("store"));
     List<RegisterId> ids = Stream.of("01.23", "123", "45", "6").map(RegisterId::of).toList();
 
     Map<RegisterId, List<NumberedVoter>> voters =

@@ -15,6 +15,7 @@ import java.util.stream.Collectors;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.mixvote.administration.voters.GeneratedList.Damage;
+import org.mixvote.common.ProgressListener;
 
 /** Properties of the import on generated lists, clean and with shifted cells. */
 class ShiftedRowsTest {
@@ -96,7 +97,8 @@ class ShiftedRowsTest {
                 UTF_8,
                 true,
                 list.omitsEmptyCells(),
-                Optional.empty()))
+                Optional.empty()),
+            ProgressListener.NONE)
         .checkRows(directory.resolve("report"));
   }
 }

@@ -23,6 +23,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.mixvote.common.Hash;
+import org.mixvote.common.ProgressListener;
 
 class VoterListTest {
   private static final AssignmentKey KEY = AssignmentKey.generate();
@@ -277,8 +278,9 @@ class VoterListTest {
     ImportSummary summary =
         new VoterList(
                 Files.write(directory.resolve("list"), content),
-                new ListOptions(columns, Map.of(), List.of(), UTF_8, true, false, Optional.empty()))
-            .importRows(KEY, reportFile, storeFile);
+                new ListOptions(columns, Map.of(), List.of(), UTF_8, true, false, Optional.empty()),
+                ProgressListener.NONE)
+            .importRows(KEY, Optional.empty(), reportFile, storeFile);
     VoterStore store = new VoterStore(storeFile, summary.acceptedCount());
     List<Voter> voters = new ArrayList<>();
     store.readVoters(_ -> true, entry -> voters.add(entry.voter()));

@@ -14,12 +14,6 @@ final class BackgroundTasks {
 
   private BackgroundTasks() {}
 
-  static <T> CompletableFuture<T> startTask(Callable<T> task) {
-    CompletableFuture<T> result = new CompletableFuture<>();
-    runTask(task, result, () -> {});
-    return result;
-  }
-
   /** Completes {@code result} with the outcome of {@code task}, then runs {@code callback}. */
   static <T> void runTask(Callable<T> task, CompletableFuture<T> result, Runnable callback) {
     var _ = runInterruptibleTask(task, result, callback);

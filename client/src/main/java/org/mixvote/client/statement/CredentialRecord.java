@@ -18,10 +18,6 @@ public final class CredentialRecord {
   private final Optional<Long> ballotTimeMs;
   private final Optional<LoggedRevocation> revocation;
 
-  public CredentialRecord(byte[] publicKeyBytes, Optional<LoggedBallot> currentBallot) {
-    this(publicKeyBytes, currentBallot, Optional.empty(), Optional.empty());
-  }
-
   public CredentialRecord(
       byte[] publicKeyBytes,
       Optional<LoggedBallot> currentBallot,

@@ -66,14 +66,16 @@ class ServerPoolTest {
     ServerPool<String> pool = new ServerPool<>(List.of("first", "second"));
     CompletableFuture<String> calledServer = new CompletableFuture<>();
     CompletableFuture<String> delayedResponse = new CompletableFuture<>();
-    CompletableFuture<String> earlierCall =
-        BackgroundTasks.startTask(
-            () ->
-                pool.callFastest(
-                    server -> {
-                      calledServer.complete(server);
-                      return delayedResponse.join();
-                    }));
+    CompletableFuture<String> earlierCall = new CompletableFuture<>();
+    BackgroundTasks.runTask(
+        () ->
+            pool.callFastest(
+                server -> {
+                  calledServer.complete(server);
+                  return delayedResponse.join();
+                }),
+        earlierCall,
+        () -> {});
     String faultyServer = calledServer.join();
     AtomicBoolean hasFailed = new AtomicBoolean();
     while (!hasFailed.get()) {

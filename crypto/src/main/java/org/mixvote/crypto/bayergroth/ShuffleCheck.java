@@ -38,10 +38,6 @@ public enum ShuffleCheck {
     return checkName;
   }
 
-  public boolean isFailedIn(VerificationException exception) {
-    return checkName.equals(exception.getCheckName());
-  }
-
   void require(boolean isEquationTrue) {
     if (!isEquationTrue) {
       throw new VerificationException(checkName, "the equation does not hold");

@@ -43,18 +43,6 @@ public record Timeouts(
     requireRange("grace_ms", graceMs, 1, MAXIMUM_MS);
   }
 
-  public Timeouts withCeremonyTimeoutMs(long value) {
-    return withElectionTimeouts(value, leaseBaseMs, graceMs);
-  }
-
-  public Timeouts withLeaseBaseMs(long value) {
-    return withElectionTimeouts(ceremonyTimeoutMs, value, graceMs);
-  }
-
-  public Timeouts withGraceMs(long value) {
-    return withElectionTimeouts(ceremonyTimeoutMs, leaseBaseMs, value);
-  }
-
   /** Returns these timeouts with the smallest {@code maximumTickGapMs} that the others allow. */
   public Timeouts withMinimumTickGap() {
     return new Timeouts(
@@ -94,18 +82,5 @@ public record Timeouts(
   /** Returns how long a trustee waits for a shard's plaintexts before it tries the next replica. */
   public long computeCombinationTimeoutMs(int ballotCount) {
     return leaseBaseMs + leaseMicrosecondsPerBallot * ballotCount / 2000;
-  }
-
-  private Timeouts withElectionTimeouts(long ceremony, long leaseBase, long grace) {
-    return new Timeouts(
-        roundTimeoutMs,
-        censorshipTimeoutMs,
-        clockSkewMs,
-        tickIntervalMs,
-        maximumTickGapMs,
-        ceremony,
-        leaseBase,
-        leaseMicrosecondsPerBallot,
-        grace);
   }
 }

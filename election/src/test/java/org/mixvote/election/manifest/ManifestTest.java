@@ -25,6 +25,7 @@ import org.mixvote.election.participant.Identity;
 import org.mixvote.election.participant.KeyFile;
 import org.mixvote.election.participant.Role;
 import org.mixvote.election.testing.TestElection;
+import org.mixvote.election.testing.TestTimeouts;
 import org.mixvote.tlog.blob.MemoryBlob;
 
 class ManifestTest {
@@ -316,7 +317,7 @@ class ManifestTest {
         "embargo_time");
     assertRefused(builder -> builder.setMinimumBallotCount(0), "minimum_ballot_count is 0");
     assertRefused(builder -> builder.setTitle(LocalizedText.ofEnglish("a\u001b[2J")), "U+001B");
-    assertRefused(builder -> builder.setTimeouts(Timeouts.DEFAULT.withGraceMs(0)), "grace_ms is 0");
+    assertRefused(builder -> builder.setTimeouts(TestTimeouts.createWithGrace(0)), "grace_ms is 0");
   }
 
   @Test

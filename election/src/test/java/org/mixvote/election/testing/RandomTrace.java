@@ -149,9 +149,8 @@ public final class RandomTrace {
         .setMinimumBallotCount(1)
         .setRehearsal(random.nextInt(4) == 0)
         .setTimeouts(
-            Timeouts.DEFAULT
-                .withCeremonyTimeoutMs(drawDurationMs(3))
-                .withGraceMs(drawDurationMs(12)))
+            TestTimeouts.create(
+                drawDurationMs(3), Timeouts.DEFAULT.leaseBaseMs(), drawDurationMs(12)))
         .setRuleSettings(version == 1 ? null : settings);
   }
 

@@ -53,10 +53,6 @@ public final class LocalBoard implements TrusteeBoard {
     this.hasShuffle = hasShuffle;
   }
 
-  Manifest getManifest() {
-    return manifest;
-  }
-
   /** Tells whether this replica has received an admissible {@code Shuffle} for {@code lease}. */
   boolean hasShuffle(Lease lease) {
     return hasShuffle.test(lease);

@@ -26,6 +26,7 @@ import org.mixvote.election.participant.TrusteeId;
 import org.mixvote.election.state.Waiting;
 import org.mixvote.election.testing.ElectionDriver;
 import org.mixvote.election.testing.TestElection;
+import org.mixvote.election.testing.TestTimeouts;
 import org.mixvote.transport.VertxFactory;
 import org.mixvote.transport.http.Router;
 import org.mixvote.trustee.mixer.Mixer;
@@ -340,7 +341,7 @@ class MixerExtensionsTest {
             builder ->
                 builder
                     .setMinimumBallotCount(1)
-                    .setTimeouts(Timeouts.DEFAULT.withGraceMs(graceMs))
+                    .setTimeouts(TestTimeouts.createWithGrace(graceMs))
                     .setRuleSettings(TestElection.RULE_SETTINGS.withCascade(settings)));
     extensions = new MixerExtensions(election.getManifest(), () -> timeMs);
     driver = new ElectionDriver(election);

@@ -24,13 +24,13 @@ import org.mixvote.election.entry.ShuffleMessage;
 import org.mixvote.election.manifest.Committee;
 import org.mixvote.election.manifest.Manifest;
 import org.mixvote.election.manifest.RuleSettings;
-import org.mixvote.election.manifest.Timeouts;
 import org.mixvote.election.participant.TrusteeId;
 import org.mixvote.election.result.QuestionTally;
 import org.mixvote.election.result.Tally;
 import org.mixvote.election.state.cascade.Cascade;
 import org.mixvote.election.state.ceremony.Ceremony;
 import org.mixvote.election.testing.TestElection;
+import org.mixvote.election.testing.TestTimeouts;
 import org.mixvote.election.verification.TranscriptReport;
 import org.mixvote.election.verification.TranscriptVerifier;
 import org.mixvote.trustee.Trustee;
@@ -54,10 +54,7 @@ abstract class TrusteeFixture {
           13,
           builder ->
               builder.setTimeouts(
-                  Timeouts.DEFAULT
-                      .withCeremonyTimeoutMs(BOARD_TIMEOUT_MS)
-                      .withLeaseBaseMs(BOARD_TIMEOUT_MS)
-                      .withGraceMs(BOARD_TIMEOUT_MS)));
+                  TestTimeouts.create(BOARD_TIMEOUT_MS, BOARD_TIMEOUT_MS, BOARD_TIMEOUT_MS)));
   static final Manifest MANIFEST = ELECTION.getManifest();
 
   private static final Duration WAIT_TIMEOUT = Duration.ofMinutes(2);

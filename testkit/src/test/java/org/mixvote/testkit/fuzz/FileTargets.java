@@ -31,6 +31,7 @@ import org.mixvote.administration.voters.VoterList;
 import org.mixvote.common.ByteWriter;
 import org.mixvote.common.Hash;
 import org.mixvote.common.MalformedDataException;
+import org.mixvote.common.ProgressListener;
 import org.mixvote.crypto.records.PointCache;
 import org.mixvote.crypto.records.RecordCodec;
 import org.mixvote.crypto.records.RecordSource;
@@ -212,7 +213,7 @@ record FileTargets(Path directory) {
   private void checkVoterList(Path file) throws IOException {
     Path reportFile = createPath("report.csv");
     Files.deleteIfExists(reportFile);
-    new VoterList(file, ListOptions.DEFAULT).checkRows(reportFile);
+    new VoterList(file, ListOptions.DEFAULT, ProgressListener.NONE).checkRows(reportFile);
   }
 
   private FuzzTarget createPointCacheTarget() throws IOException {

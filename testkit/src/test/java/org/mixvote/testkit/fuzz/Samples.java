@@ -90,7 +90,8 @@ final class Samples {
               List.of(HASH),
               new CertifiedCheckpoint(
                   new Checkpoint(HASH, 2, HASH), List.of(new ReplicaSignature(0, SIGNATURE)))),
-          new CredentialRecord(Point.GENERATOR.toBytes(), Optional.empty()));
+          new CredentialRecord(
+              Point.GENERATOR.toBytes(), Optional.empty(), Optional.empty(), Optional.empty()));
 
   private Samples() {}
 

@@ -22,7 +22,6 @@ import org.mixvote.election.entry.TrusteeMessage;
 import org.mixvote.election.manifest.Manifest;
 import org.mixvote.election.manifest.ManifestBuilder;
 import org.mixvote.election.manifest.RuleSettings;
-import org.mixvote.election.manifest.Timeouts;
 import org.mixvote.election.participant.KeyFile;
 import org.mixvote.election.participant.Role;
 import org.mixvote.election.participant.TrusteeId;
@@ -31,6 +30,7 @@ import org.mixvote.election.state.EntryVerifier;
 import org.mixvote.election.testing.ElectionDriver;
 import org.mixvote.election.testing.PlaceholderMessages;
 import org.mixvote.election.testing.TestElection;
+import org.mixvote.election.testing.TestTimeouts;
 import org.mixvote.testkit.simulation.plan.SimulationPlan;
 import org.mixvote.tlog.merkle.MerkleHash;
 
@@ -183,7 +183,7 @@ public final class SimulatedElection {
         : builder
             .setRevoteIntervalMs(500)
             .setRuleSettings(settings.withCascade(TestElection.CASCADE_WITH_DEADLINE))
-            .setTimeouts(Timeouts.DEFAULT.withGraceMs(2000));
+            .setTimeouts(TestTimeouts.createWithGrace(2000));
   }
 
   /**
