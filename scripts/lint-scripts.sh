@@ -1,5 +1,5 @@
 #!/usr/bin/env bash
-# Checks the format of all shell, Python and Go sources, and lints them. ./test installs the tools.
+# Checks the format of all shell, Python and Go sources, lints them, and checks Markdown links. ./test installs the tools.
 set -euo pipefail
 project_root=$(dirname "$(dirname "$(readlink -f "${BASH_SOURCE[0]}")")")
 # shellcheck source=scripts/toolchain.sh
@@ -14,6 +14,7 @@ find_sources() {
 find_sources \( -name '*.sh' -o -perm -u+x -exec grep -qE '^#!.*[/ ](ba)?sh$' {} \; \) -exec shellcheck -x {} +
 find_sources -name '*.py' -exec black --check --line-length 120 {} +
 find_sources -name '*.py' -exec flake8 --select F {} +
+find_sources -name '*.md' -exec scripts/check_links.py {} +
 if require_go; then
   unformatted_files=$(gofmt -l examples)
   [ -z "$unformatted_files" ] || { echo "gofmt would change $unformatted_files" >&2 && exit 1; }
