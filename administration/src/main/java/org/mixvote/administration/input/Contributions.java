@@ -23,6 +23,8 @@ import org.mixvote.election.participant.Identity;
 
 /** Collects at most one file from each member of a role, and names those who are missing. */
 public final class Contributions<T> {
+  private static final int MAXIMUM_SIGNATURE_FILE_BYTE_COUNT = 4096;
+
   private final String kind;
   private final List<Identity> signers;
   private final SortedMap<Integer, T> contents = new TreeMap<>();
@@ -33,7 +35,6 @@ public final class Contributions<T> {
   }
 
   public Identity getSigner(int index) {
-
     return signers.get(index);
   }
 
@@ -50,6 +51,15 @@ public final class Contributions<T> {
     int index = reader.readUint16();
     Constraints.requireRange("the signer's index", index, 0, signers.size() - 1L);
     return index;
+  }
+
+  /** Like {@link #readFile}, for files of one signature, which {@code decoder} must read fully. */
+  public void readSignatureFiles(
+      List<Path> files, Function<ByteReader, Map.Entry<Integer, T>> decoder) throws IOException {
+    for (Path file : files) {
+      readFile(
+          file, MAXIMUM_SIGNATURE_FILE_BYTE_COUNT, bytes -> ByteReader.decodeFully(bytes, decoder));
+    }
   }
 
   /** Adds a file; {@code decoder} verifies it, and returns its signer's index and its content. */

@@ -23,7 +23,6 @@ import org.mixvote.tlog.key.Signature;
 /** A {@link ParticipationList} that every registrar has signed. */
 public final class SignedParticipation {
   private static final String LABEL = "mixvote/v1/participation-signature";
-  private static final int MAXIMUM_SIGNATURE_FILE_BYTE_COUNT = 4096;
 
   private final Path listFile;
   private final Hash electionId;
@@ -71,14 +70,8 @@ public final class SignedParticipation {
     Hash electionId = manifest.getElectionId();
     Contributions<Hash> signatures =
         new Contributions<>("participation signature", manifest.getRegistrars());
-    for (Path file : signatureFiles) {
-      signatures.readFile(
-          file,
-          MAXIMUM_SIGNATURE_FILE_BYTE_COUNT,
-          bytes ->
-              ByteReader.decodeFully(
-                  bytes, reader -> verifySignature(reader, signatures, electionId)));
-    }
+    signatures.readSignatureFiles(
+        signatureFiles, reader -> verifySignature(reader, signatures, electionId));
     List<Hash> signedHashes = signatures.requireAll();
     if (signedHashes.stream().distinct().count() > 1) {
       throw new VerificationException(

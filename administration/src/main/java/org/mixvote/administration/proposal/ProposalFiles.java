@@ -6,7 +6,6 @@ import java.util.List;
 import java.util.Map;
 import org.mixvote.administration.input.Contributions;
 import org.mixvote.administration.input.ReceiptFiles;
-import org.mixvote.common.ByteReader;
 import org.mixvote.common.ByteWriter;
 import org.mixvote.common.DurableFiles;
 import org.mixvote.common.Hash;
@@ -22,7 +21,6 @@ import org.mixvote.tlog.checkpoint.Receipt;
 public final class ProposalFiles {
   private static final byte[] SIGNATURE_LABEL =
       ByteWriter.withLabel("mixvote/v1/proposal-signature").toBytes();
-  private static final int MAXIMUM_SIGNATURE_FILE_BYTE_COUNT = 4096;
 
   private static final Map<Class<?>, String> COMMAND_NAMES =
       Map.of(
@@ -62,21 +60,13 @@ public final class ProposalFiles {
       Proposal<S> proposal, Manifest manifest, List<Path> signatureFiles) throws IOException {
     Contributions<S> signatures =
         new Contributions<>("signature", manifest.getParticipants(proposal.getSignerRole()));
-    for (Path file : signatureFiles) {
-      signatures.readFile(
-          file,
-          MAXIMUM_SIGNATURE_FILE_BYTE_COUNT,
-          bytes ->
-              ByteReader.decodeFully(
-                  bytes,
-                  reader -> {
-                    int signerIndex =
-                        signatures.readHeader(
-                            reader, SIGNATURE_LABEL, hashProposal(proposal), "proposal");
-                    return Map.entry(
-                        signerIndex, proposal.decodeSignature(reader, manifest, signerIndex));
-                  }));
-    }
+    signatures.readSignatureFiles(
+        signatureFiles,
+        reader -> {
+          int signerIndex =
+              signatures.readHeader(reader, SIGNATURE_LABEL, hashProposal(proposal), "proposal");
+          return Map.entry(signerIndex, proposal.decodeSignature(reader, manifest, signerIndex));
+        });
     return proposal.buildEntry(signatures.requireAtLeast(proposal.countRequiredSigners(manifest)));
   }
 

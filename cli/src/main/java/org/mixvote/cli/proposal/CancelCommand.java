@@ -1,15 +1,10 @@
 package org.mixvote.cli.proposal;
 
 import java.io.IOException;
-import java.util.Optional;
 import org.mixvote.administration.proposal.CancellationProposal;
-import org.mixvote.administration.proposal.ChangeState;
 import org.mixvote.administration.proposal.CurrentSchedule;
 import org.mixvote.administration.proposal.Proposal;
-import org.mixvote.administration.proposal.ReceiptNotes;
-import org.mixvote.administration.proposal.ScheduleReports;
 import org.mixvote.client.voting.VoterClient;
-import org.mixvote.election.entry.ElectionEntry;
 import org.mixvote.election.manifest.Manifest;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
@@ -58,20 +53,9 @@ public final class CancelCommand {
   }
 
   @Command(name = "submit", description = "Put the signed cancellation on the board.")
-  static final class Submit extends ProposalSteps.Submit<CancellationProposal> {
+  static final class Submit extends ProposalSteps.SubmitFinal<CancellationProposal> {
     Submit() {
       super(CancellationProposal.class);
-    }
-
-    /** A cancellation is final, so its receipt establishes its state. */
-    @Override
-    ReceiptNotes fetchNotes(
-        CancellationProposal proposal,
-        ElectionEntry entry,
-        Manifest manifest,
-        ScheduleReports reports,
-        VoterClient voterClient) {
-      return new ReceiptNotes(ChangeState.IN_EFFECT, 0, Optional.empty());
     }
   }
 }

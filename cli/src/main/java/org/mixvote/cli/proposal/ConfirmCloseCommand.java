@@ -1,14 +1,9 @@
 package org.mixvote.cli.proposal;
 
 import java.io.IOException;
-import java.util.Optional;
-import org.mixvote.administration.proposal.ChangeState;
 import org.mixvote.administration.proposal.CloseConfirmationProposal;
 import org.mixvote.administration.proposal.Proposal;
-import org.mixvote.administration.proposal.ReceiptNotes;
-import org.mixvote.administration.proposal.ScheduleReports;
 import org.mixvote.client.voting.VoterClient;
-import org.mixvote.election.entry.ElectionEntry;
 import org.mixvote.election.manifest.Manifest;
 import picocli.CommandLine.Command;
 
@@ -48,20 +43,9 @@ public final class ConfirmCloseCommand {
   }
 
   @Command(name = "submit", description = "Put the signed confirmation on the board.")
-  static final class Submit extends ProposalSteps.Submit<CloseConfirmationProposal> {
+  static final class Submit extends ProposalSteps.SubmitFinal<CloseConfirmationProposal> {
     Submit() {
       super(CloseConfirmationProposal.class);
-    }
-
-    /** A close is final, so its receipt establishes its state. */
-    @Override
-    ReceiptNotes fetchNotes(
-        CloseConfirmationProposal proposal,
-        ElectionEntry entry,
-        Manifest manifest,
-        ScheduleReports reports,
-        VoterClient voterClient) {
-      return new ReceiptNotes(ChangeState.IN_EFFECT, 0, Optional.empty());
     }
   }
 }

@@ -238,6 +238,25 @@ final class ProposalSteps {
     }
   }
 
+  /**
+   * Submits a change that no later one can supersede, so that its receipt establishes its state.
+   */
+  abstract static class SubmitFinal<P extends Proposal<?>> extends Submit<P> {
+    SubmitFinal(Class<P> type) {
+      super(type);
+    }
+
+    @Override
+    ReceiptNotes fetchNotes(
+        P proposal,
+        ElectionEntry entry,
+        Manifest manifest,
+        ScheduleReports reports,
+        VoterClient voterClient) {
+      return new ReceiptNotes(ChangeState.IN_EFFECT, 0, Optional.empty());
+    }
+  }
+
   static ProposalClient openClient(Manifest manifest, BoardOptions board) throws IOException {
     return new ProposalClient(manifest, board.listReplicaUrls(), board.getTimeout());
   }

@@ -15,7 +15,6 @@ import org.mixvote.common.VerificationException;
 import org.mixvote.tlog.checkpoint.CertifiedCheckpoint;
 import org.mixvote.tlog.checkpoint.CheckpointVerifier;
 import org.mixvote.tlog.checkpoint.Receipt;
-import org.mixvote.tlog.merkle.MerkleProofs;
 import org.mixvote.transport.http.HttpStatusException;
 import org.mixvote.transport.http.Response;
 
@@ -116,7 +115,10 @@ final class AnswerCollector implements ReplyCollector<Answer> {
           "receipt.entry", "the receipt is for another entry, " + receipt.getLeafHash());
     }
     receipt.verify(verifier);
-    verifyConsistency(receipt.getCheckpoint(), body.parseConsistencyProof());
+    List<Hash> proof = body.parseConsistencyProof();
+    expectation
+        .baseCheckpoint()
+        .ifPresent(base -> receipt.getCheckpoint().verifyConsistency(base, proof));
     return new Answer.Included(receipt);
   }
 
@@ -150,18 +152,5 @@ final class AnswerCollector implements ReplyCollector<Answer> {
     missingReplyCount =
         agreeing.size() == claimsByReplica.size() ? requiredCount - agreeing.size() : requiredCount;
     return Optional.empty();
-  }
-
-  private void verifyConsistency(CertifiedCheckpoint checkpoint, List<Hash> proof) {
-    expectation
-        .baseCheckpoint()
-        .ifPresent(
-            base ->
-                MerkleProofs.verifyConsistency(
-                    base.getSize(),
-                    base.getRoot(),
-                    checkpoint.getSize(),
-                    checkpoint.getRoot(),
-                    proof));
   }
 }

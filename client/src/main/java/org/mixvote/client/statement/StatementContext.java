@@ -39,12 +39,7 @@ public record StatementContext(
   /** Tells whether the consistency proof leads from {@code base} to this context's checkpoint. */
   public boolean extendsCheckpoint(CertifiedCheckpoint base) {
     try {
-      MerkleProofs.verifyConsistency(
-          base.getSize(),
-          base.getRoot(),
-          checkpoint.getSize(),
-          checkpoint.getRoot(),
-          consistencyProof);
+      checkpoint.verifyConsistency(base, consistencyProof);
       return true;
     } catch (VerificationException _) {
       return false;

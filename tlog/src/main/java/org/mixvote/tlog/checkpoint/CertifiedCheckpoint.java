@@ -6,6 +6,7 @@ import org.mixvote.common.ByteWriter;
 import org.mixvote.common.Hash;
 import org.mixvote.tlog.LogIdentity;
 import org.mixvote.tlog.ReplicaSignature;
+import org.mixvote.tlog.merkle.MerkleProofs;
 
 /** A checkpoint with replicas' signatures. It proves nothing until {@link #verify} has passed. */
 public record CertifiedCheckpoint(Checkpoint checkpoint, List<ReplicaSignature> signatures) {
@@ -41,6 +42,12 @@ public record CertifiedCheckpoint(Checkpoint checkpoint, List<ReplicaSignature> 
   public void verify(LogIdentity identity) {
     SignedNote.requireLogId(identity, checkpoint.logId());
     identity.verifyQuorum("checkpoint.signatures", checkpoint.toNoteText(), signatures);
+  }
+
+  /** Throws unless {@code consistencyProof} shows that this log extends that of {@code base}. */
+  public void verifyConsistency(CertifiedCheckpoint base, List<Hash> consistencyProof) {
+    MerkleProofs.verifyConsistency(
+        base.getSize(), base.getRoot(), getSize(), getRoot(), consistencyProof);
   }
 
   public void encode(ByteWriter writer) {
