@@ -73,13 +73,15 @@ record RefusalProof(List<String> statements, CredentialView view) {
       long deadlineNanos = System.nanoTime() + timeout.toNanos();
       List<Integer> remaining =
           rollIndexes.subList(start, Math.min(start + CONCURRENT_LOOKUP_COUNT, rollIndexes.size()));
-      while (!(remaining = lookUpProofs(queries, remaining, timeout, consumer)).isEmpty()) {
+      remaining = lookUpProofs(queries, remaining, timeout, consumer);
+      while (!remaining.isEmpty()) {
         if (System.nanoTime() - deadlineNanos >= 0) {
           throw new IOException(
               "no statements confirmed the refusals of the voter numbers %s within %s s"
                   .formatted(remaining, timeout.toSeconds()));
         }
         Futures.sleep(RETRY_INTERVAL);
+        remaining = lookUpProofs(queries, remaining, timeout, consumer);
       }
     }
   }
