@@ -46,8 +46,7 @@ public final class ElectionPreview {
                 .collect(Collectors.joining()),
             formatPresentation(draft.getPresentationOrEmpty()),
             formatParticipants(draft.participants()),
-            Coalitions.of(draft.participants()).formatText()
-                + SharedOperators.formatText(draft.participants()),
+            Coalitions.of(draft).formatText() + SharedOperators.formatText(draft.participants()),
             formatFindings("UNSAFE", SafetyRules.listViolations(draft))
                 + formatFindings("Warning", SafetyRules.listWarnings(draft)))
         .filter(section -> !section.isEmpty())

@@ -143,7 +143,7 @@ public final class ElectionCommand {
               Map.of(
                   "opening_time", draft.rules().openingTime().toInstant().toString(),
                   "closing_time", draft.rules().closingTime().toInstant().toString(),
-                  "coalitions", Coalitions.of(draft.participants()),
+                  "coalitions", Coalitions.of(draft),
                   "unsafe", SafetyRules.listViolations(draft),
                   "warnings",
                       Stream.concat(SafetyRules.listWarnings(draft).stream(), keyWarnings.stream())
