@@ -86,6 +86,7 @@ Each file records one decision or one bug, with its numbers, failures and wrong 
 - [The second verifier on 32 threads, and at 2^26 voters](decisions/second-verifier-threads.md)
 - [Testing the specification with a second verifier](decisions/second-verifier.md)
 - [Arranging the shuffle and decryption proofs](decisions/shuffle-proofs.md)
+- [Merges and deletions before 0.3.0](decisions/simplification.md)
 - [Decryption in slices](decisions/sliced-decryption.md)
 - [Slow leaders and round timeouts](decisions/slow-leaders.md)
 - [Small elections with the Bayer-Groth proof](decisions/small-elections.md)
