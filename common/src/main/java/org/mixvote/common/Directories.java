@@ -72,8 +72,15 @@ public final class Directories {
     }
   }
 
-  /** Returns the regular files at or below {@code root}, or none if it does not exist. */
+  /**
+   * Returns the regular files at or below {@code root}, or none if it does not exist. Only {@code
+   * root} itself is followed if it is a symbolic link to a directory.
+   */
   public static List<Path> listFiles(Path root) throws IOException {
+    if (Files.isSymbolicLink(root) && Files.isDirectory(root)) {
+      Path target = root.toRealPath();
+      return listFiles(target).stream().map(file -> root.resolve(target.relativize(file))).toList();
+    }
     return listPaths(root).stream().filter(Files::isRegularFile).toList();
   }
 
