@@ -22,7 +22,6 @@ import org.bouncycastle.asn1.x500.X500Name;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import org.mixvote.client.status.Health;
 import org.mixvote.election.manifest.Manifest;
 import org.mixvote.election.participant.TrusteeId;
@@ -50,14 +49,23 @@ class FirstReleasePeerTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "status --require-ready cannot tell a node of 0.1.0 from a stopped one",
-      withExceptions = AssertionError.class)
-  void nodeOfTheFirstReleaseIsNotReportedAsUnreachable() throws Exception {
-    assertThat(probeMockMixer().state()).isNotEqualTo(Health.State.UNREACHABLE);
+  void nodeOfTheFirstReleaseIsReportedWithItsRelease() throws Exception {
+    PeerProbe.Result result = probeMockMixer();
+
+    assertThat(result.state()).isEqualTo(Health.State.UNREACHABLE);
+    assertThat(result.findRelease()).contains("0.1.0");
+  }
+
+  @Test
+  void certificateOfAnotherKeyStatesNoRelease() throws Exception {
+    assertThat(probeMockMixer(REPLICA).findRelease()).isEmpty();
   }
 
   private PeerProbe.Result probeMockMixer() throws Exception {
+    return probeMockMixer(MIXER);
+  }
+
+  private PeerProbe.Result probeMockMixer(TrusteeId expectedPeer) throws Exception {
     Manifest manifest = local.getElection().getManifest();
     HttpServerOptions options =
         createTls(MIXER)
@@ -75,7 +83,12 @@ class FirstReleasePeerTest {
     URI url = URI.create("https://127.0.0.1:" + port);
     try (PeerProbe probe =
         new PeerProbe(
-            local.getVertx(), manifest, () -> url, createTls(REPLICA), MIXER, Clock.systemUTC())) {
+            local.getVertx(),
+            manifest,
+            () -> url,
+            createTls(REPLICA),
+            expectedPeer,
+            Clock.systemUTC())) {
       return probe.probePeer().join();
     }
   }

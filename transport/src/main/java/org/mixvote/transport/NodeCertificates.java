@@ -72,13 +72,11 @@ final class NodeCertificates {
         : Optional.empty();
   }
 
-  static Hash readElectionId(X509Certificate certificate) throws CertificateException {
+  static Optional<Hash> findElectionId(X509Certificate certificate) {
     String name = certificate.getSubjectX500Principal().getName();
-    if (!name.matches(NAME_PREFIX + "[0-9a-f]{64}")) {
-      throw new CertificateException(
-          "the peer's certificate names no election: it is not a node of this release");
-    }
-    return Hash.fromHex(name.substring(NAME_PREFIX.length()));
+    return name.matches(NAME_PREFIX + "[0-9a-f]{64}")
+        ? Optional.of(Hash.fromHex(name.substring(NAME_PREFIX.length())))
+        : Optional.empty();
   }
 
   private static DERSequence createSequence(ASN1Encodable... elements) {

@@ -4,6 +4,7 @@ import java.security.cert.CertificateException;
 import java.security.cert.X509Certificate;
 import java.util.Collection;
 import java.util.HexFormat;
+import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Collectors;
 import javax.net.ssl.X509TrustManager;
@@ -54,10 +55,10 @@ final class PinnedKeyTrustManager implements X509TrustManager {
         NodeCertificates.findKeyBytes(chain[0])
             .map(HexFormat.of()::formatHex)
             .orElseThrow(() -> new CertificateException("the peer's key is not an Ed25519 key"));
-    Hash peerElectionId = NodeCertificates.readElectionId(chain[0]);
-    if (!peerElectionId.equals(electionId)) {
+    Optional<Hash> peerElectionId = NodeCertificates.findElectionId(chain[0]);
+    if (peerElectionId.isPresent() && !peerElectionId.get().equals(electionId)) {
       ElectionMismatchException mismatch =
-          new ElectionMismatchException(peerElectionId, electionId);
+          new ElectionMismatchException(peerElectionId.get(), electionId);
       if (pinnedHexKeys.contains(hexKey) && reportedHexKeys.add(hexKey)) {
         LOGGER.warn("Refusing the certificate of node key {}: {}", hexKey, mismatch.getMessage());
       }
@@ -65,6 +66,9 @@ final class PinnedKeyTrustManager implements X509TrustManager {
     }
     if (!pinnedHexKeys.contains(hexKey)) {
       throw new CertificateException("the peer's key " + hexKey + " is not a pinned node key");
+    }
+    if (peerElectionId.isEmpty()) {
+      throw new FirstReleaseException();
     }
     reportedHexKeys.remove(hexKey);
   }

@@ -52,7 +52,7 @@ record HealthReporter(
         Node.of(trustee),
         observation.result().state(),
         observation.sinceTimeMs(),
-        report.map(NodeReport::release).orElse(null),
+        observation.result().findRelease().orElse(null),
         report.map(NodeReport::alarm).orElse(null),
         ceremony.getKey().isPresent()
             && !ceremony.getConfirmers().contains(trustee.index())

@@ -151,7 +151,7 @@ record NodeMetrics(
     metrics.addFlag(
         "trustee_other_release",
         "Whether the trustee runs another release.",
-        report.filter(present -> !present.release().equals(Release.VERSION)).isPresent(),
+        result.findRelease().filter(release -> !release.equals(Release.VERSION)).isPresent(),
         labels);
   }
 }

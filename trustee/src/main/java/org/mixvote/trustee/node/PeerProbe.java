@@ -15,6 +15,7 @@ import org.mixvote.election.json.Json;
 import org.mixvote.election.manifest.Manifest;
 import org.mixvote.election.participant.TrusteeId;
 import org.mixvote.transport.ElectionMismatchException;
+import org.mixvote.transport.FirstReleaseException;
 import org.mixvote.transport.Futures;
 import org.mixvote.transport.NodeTls;
 import org.mixvote.transport.http.HttpEndpoint;
@@ -48,6 +49,13 @@ public final class PeerProbe implements AutoCloseable {
 
     static Result ofFailure(State state, Throwable failure) {
       return new Result(state, Optional.empty(), OptionalLong.empty(), Optional.of(failure));
+    }
+
+    /** Returns the release in the report, or the one that a refused certificate implies. */
+    public Optional<String> findRelease() {
+      return report
+          .map(NodeReport::release)
+          .or(() -> failure.flatMap(FirstReleaseException::findRelease));
     }
   }
 
