@@ -12,6 +12,7 @@ import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import org.mixvote.election.participant.AddressBook;
 import org.mixvote.election.participant.IdentityFile;
 
@@ -52,6 +53,18 @@ class SignedAddressesTest {
         .map(url -> url.getHost().substring(0, 9))
         .containsExactly("replica-0", "replica-1", "replica-2", "replica-3");
     assertThat(addresses.mixers().getLast().node()).hasToString("mixer-1.example.org:7001");
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "signed addresses name no election or date",
+      withExceptions = AssertionError.class)
+  void refusesAnOutdatedIdentityFile() {
+    StringBuilder command = new StringBuilder(COLLECT_COMMAND);
+    NODES.forEach(node -> command.append(' ').append(writeIdentity(node, "outdated", 7001)));
+    writeIdentity("mixer-0", "moved", 7009);
+
+    assertThat(fixture.runCommand(command.toString()).exitStatus()).isOne();
   }
 
   @Test

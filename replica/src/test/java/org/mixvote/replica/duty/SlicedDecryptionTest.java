@@ -3,6 +3,7 @@ package org.mixvote.replica.duty;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
+import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Set;
@@ -12,6 +13,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import org.mixvote.common.Hash;
 import org.mixvote.common.VerificationException;
 import org.mixvote.crypto.elgamal.CiphertextList;
@@ -22,6 +24,7 @@ import org.mixvote.election.entry.ResultMessage;
 import org.mixvote.election.entry.TrusteeMessage;
 import org.mixvote.election.participant.TrusteeId;
 import org.mixvote.election.testing.TestElection;
+import org.mixvote.election.verification.Misconduct;
 import org.mixvote.math.Point;
 import org.mixvote.trustee.slice.SlicePlan;
 import org.mixvote.trustee.slice.SliceRequest;
@@ -180,6 +183,18 @@ class SlicedDecryptionTest extends TrusteeFixture {
   }
 
   @Test
+  void falseShareSliceBesideValidShardsChangesNoTotalAndNamesNoHonestTrustee() throws Exception {
+    assertThat(countWithFalseShareSlices()).isSubsetOf(MIXERS.getFirst());
+    assertThat(board.hasReceivedBlobs()).as("the signed shards were needed").isTrue();
+  }
+
+  @Test
+  @ExpectedToFail(value = "slices are unsigned", withExceptions = AssertionError.class)
+  void falseShareSliceBesideValidShardsNamesItsSender() throws Exception {
+    assertThat(countWithFalseShareSlices()).contains(MIXERS.getFirst());
+  }
+
+  @Test
   void earlyShareOfAListThatIsNotSealedIsDiscarded() throws Exception {
     getInterceptor(MIXERS.getLast()).isWithheld = ReadyMessage.class::isInstance;
     startTrusteesExcept();
@@ -230,6 +245,26 @@ class SlicedDecryptionTest extends TrusteeFixture {
 
     trustees.get(server).raiseAlarm(new VerificationException("log.fork", "injected"));
     assertThat(isAnswered(server, MIXERS.getLast(), new SliceRequest.Share(0))).isFalse();
+  }
+
+  /**
+   * Returns the trustees that the audit names after the first mixer has falsified each slice of its
+   * share, which every combiner needs because the last mixer serves none.
+   */
+  private List<TrusteeId> countWithFalseShareSlices() throws Exception {
+    board.sliceFault =
+        (peer, request, answer) -> {
+          if (request instanceof SliceRequest.Share && peer.equals(MIXERS.getFirst())) {
+            return answer.thenApply(
+                body -> ByteBuffer.wrap(body.clone()).put(Point.GENERATOR.toBytes()).array());
+          }
+          return request instanceof SliceRequest.Share && peer.equals(MIXERS.getLast())
+              ? new CompletableFuture<>()
+              : answer;
+        };
+    startTrusteesExcept();
+    runVoting();
+    return awaitCorrectResult().misconduct().stream().map(Misconduct::trustee).toList();
   }
 
   private static CompletableFuture<byte[]> falsifyFirstShard(
