@@ -129,6 +129,8 @@ final class BlobReconciler implements AutoCloseable {
           }
           failedBlobs.add(reference);
           LOGGER.warn("cannot replicate blob {} yet: {}", reference.id(), exception.toString());
+          // The queue is never empty while this blob fails, so awaitNextBlob checks no files.
+          scheduleIncompleteBlobs();
           requestRepair(reference.id());
           Thread.sleep(RETRY_DELAY);
         }
@@ -144,10 +146,12 @@ final class BlobReconciler implements AutoCloseable {
       if (next != null) {
         return next;
       }
-      loggedBlobs.values().stream()
-          .filter(this::lacksFile)
-          .forEach(blob -> requestRepair(blob.id()));
+      scheduleIncompleteBlobs();
     }
+  }
+
+  private void scheduleIncompleteBlobs() {
+    loggedBlobs.values().stream().filter(this::lacksFile).forEach(blob -> requestRepair(blob.id()));
   }
 
   private boolean lacksFile(BlobReference reference) {

@@ -13,6 +13,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.BiConsumer;
 import java.util.function.Supplier;
@@ -27,6 +29,7 @@ import org.mixvote.client.board.BoardSource;
 import org.mixvote.election.entry.CommitmentMessage;
 import org.mixvote.election.participant.Address;
 import org.mixvote.election.participant.TrusteeId;
+import org.mixvote.election.state.ElectionSnapshot;
 import org.mixvote.election.state.cascade.Lease;
 import org.mixvote.election.testing.ElectionDriver;
 import org.mixvote.election.testing.PlaceholderMessages;
@@ -34,6 +37,7 @@ import org.mixvote.election.testing.TestElection;
 import org.mixvote.tlog.BoardPaths;
 import org.mixvote.tlog.ReplicaSignature;
 import org.mixvote.tlog.blob.Blob;
+import org.mixvote.tlog.blob.BlobReader;
 import org.mixvote.tlog.blob.MemoryBlob;
 import org.mixvote.tlog.blob.StoredBlob;
 import org.mixvote.transport.Futures;
@@ -196,6 +200,36 @@ class BlobTransferTest {
       Files.delete(getChunkFile(3, blob));
 
       waitForLacksBlobs(replica, true);
+    }
+  }
+
+  @Test
+  void unrecoverableBlobDoesNotStopTheRepairOfAnother() throws Exception {
+    MemoryBlob proofRecords = MemoryBlob.of(130, new byte[130 * ROLL_SIZE]);
+    BlobStore store = BlobStore.open(directory.resolve("replica-0"));
+    postCommitment(proofRecords);
+    AtomicInteger copyCount = new AtomicInteger();
+    CountDownLatch repair = new CountDownLatch(1);
+    BlobReader peers =
+        reference -> {
+          if (reference.equals(proofRecords.getReference())) {
+            store.writeBlob(proofRecords);
+            if (copyCount.incrementAndGet() > 1) {
+              repair.countDown();
+            }
+            return proofRecords;
+          }
+          // This runs on the reconciler's thread, so no copy is in progress.
+          Files.deleteIfExists(getChunkFile(0, proofRecords));
+          throw new IOException("no peer has the blob");
+        };
+    ElectionSnapshot snapshot = driver.getSnapshot();
+    DataService.LocalState state =
+        new DataService.LocalState(new MemoryLog(ELECTION), () -> snapshot, () -> true);
+
+    try (BlobReconciler reconciler = BlobReconciler.start(state, store, peers)) {
+      assertThat(repair.await(TIMEOUT.toSeconds(), TimeUnit.SECONDS)).isTrue();
+      assertThat(reconciler.lacksBlobs()).isTrue();
     }
   }
 
