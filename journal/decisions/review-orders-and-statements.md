@@ -15,6 +15,7 @@ A model that did not write these changes read them against the design's rules. T
 | A mirror that repeated a valid stale file kept its watchers from the result | After the closing time they ask the replicas every 10 to 20 minutes: about 1,100 polls a second for a million watchers (calculated) | `status.test.ts` |
 | The final status lived in memory, so a replica that restarted without f peers showed no result | `final-status.json`, written before it is served. It has the receipts of the Result entries outside the signed text, so peers still sign equal bytes | `CollectedAnswersTest`, `screens/results.ts` |
 | `init --from` trusted the web host for `addresses.json`, which dropped the operators' signatures | The file keeps them, and `init --from` verifies each | `SignedAddressesTest` |
+| Refusals in the outcomes file were unsigned, so a dishonest submitter could log a revocation and report `already_voted` | A revocation's `already_voted`, `already_revoked` and `polls_closed` carry f + 1 credential statements. These facts are permanent, so a replayed statement is harmless. A lookup by `report` was rejected, because it would put the registrar's voter data on a networked machine | `ChangeRollCommandTest`, failed before |
 
 ## Read, without a finding
 
@@ -27,8 +28,10 @@ A model that did not write these changes read them against the design's rules. T
 
 ## Open
 
-- **Refusals in the outcomes file are unsigned.** A dishonest submitter can log a revocation and report `already_voted`. The voter's sign-in shows the truth.
-- Signed addresses name no election or date, so an outdated identity file still verifies.
+- A submitter can still omit a logged change, or report it as pending or with another refusal, such as `outdated_key` or any refusal of a reissue. A credential statement cannot
+  exclude a later submission of those. The report marks such refusals as unconfirmed, and anyone with the signature files gets the receipt by submitting again.
+- Signed addresses name no election or date, so an outdated identity file still verifies (`SignedAddressesTest#refusesAnOutdatedIdentityFile`, expected to fail). They are signed before
+  the election id exists, and a date would not tell a reader that a newer file exists. Nodes pin each other's keys, so a stale node address costs only availability.
 - A postponement also moves an embargo that a court has imposed for a fixed time, as documented.
 
 Not reviewed: the shuffle proof, leases, admission under overload, the participation list and the simulator. No fault was injected into real processes.

@@ -53,6 +53,9 @@ So a probe now finds such trustees a second after the seal, and their substitute
 
 **The price.** One false slice of a share spoils most shards, so a cheater forces the fallback. He is named only if he also signs a false shard.
 
+That breaks no promise. The brief demands a proven decryption, and detection of false shuffles. Blame covers signed entries, and release 0.2.0 already ignored unsigned points.
+`SlicedDecryptionTest#falseShareSliceBesideValidShardsChangesNoTotalAndNamesNoHonestTrustee` shows what holds, and `#falseShareSliceBesideValidShardsNamesItsSender` is expected to fail.
+
 Calculated from the unit costs for 4,000,000 ballots, the fallback added about 17 s, or 22 s if a false signed shard wastes one combination. Of that, 2.6 s were a timeout that ran although the replica knew
 of the false slice. It now asks for its signed shard at once (`SlicedDecryptionTest#falseSliceOfACombinerCostsNoTimeout`), which leaves about 14 or 19 s. **None of this is measured:** in two attempts to time a
 scenario of 230,000 voters before and after the change, every run with the fault exceeded a limit that was too short even for a run without it.
