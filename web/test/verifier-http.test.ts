@@ -1,6 +1,10 @@
 /** The second verifier against mirrors behind redirects, object stores and proxies. */
 import assert from "node:assert/strict";
+import dns from "node:dns";
+import { once } from "node:events";
 import { readFile } from "node:fs/promises";
+import { syncBuiltinESMExports } from "node:module";
+import { createServer } from "node:net";
 import { test, type TestContext } from "node:test";
 import { gzipSync } from "node:zlib";
 import vectors from "../../docs/specification/vectors-3.json";
@@ -80,6 +84,30 @@ test("reads a mirror through http_proxy, and loopback without it", async (contex
   assert.deepEqual([...origins], ["http://mirror.invalid:8080", "http://direct"]);
 });
 
+test("leaves an address that accepts connections but answers no request", async (context) => {
+  const { port } = new URL(await startServer(context, (_, response) => response.end("file")));
+  const forwarder = createServer((socket) => socket.once("data", () => socket.destroy()));
+  await once(forwarder.listen(Number(port), "127.0.0.2"), "listening");
+  const addresses = ["127.0.0.2", "127.0.0.1"].map((address) => ({ address, family: 4 }));
+  const lookupMock = context.mock.method(
+    dns,
+    "lookup",
+    (_name: string, _options: object, callback: (error: null, result: object) => void) =>
+      callback(null, addresses),
+  );
+  syncBuiltinESMExports();
+  context.after(() => {
+    forwarder.close();
+    lookupMock.mock.restore();
+    syncBuiltinESMExports();
+  });
+  setEnvironment(context, {});
+
+  const bytes = await openSource(`http://mirror.test:${port}`).readFile("chunk", 4);
+
+  assert.equal(Buffer.from(bytes).toString(), "file");
+});
+
 test("reads the proxy variables as curl does", (context) => {
   setEnvironment(context, {
     HTTPS_PROXY: "proxy:3128",
@@ -106,9 +134,42 @@ test("a download that fails during a proof blames no trustee", async (context) =
   assert.doesNotMatch(stdout, /Misconduct|FAILED proofs/);
 });
 
-test("a firewall's page is no manifest of another election", async (context) => {
-  const url = await startServer(context, (_, response) => response.end("\n<!doctype html>"));
-  const { status, stdout } = await verifyMirror(url);
-  assert.equal(status, 1);
-  assert.match(stdout, /^FAILED read: file\.unavailable: .*HTML page/m);
+test("a firewall's page or a truncated body is no manifest of another election", async (context) => {
+  for (const body of ["\n<!doctype html>", '{"roll":{}']) {
+    const { status, stdout } = await verifyMirror(
+      await startServer(context, (_, response) => response.end(body)),
+    );
+    assert.equal(status, 1);
+    assert.match(stdout, /^FAILED read: file\.unavailable: .*HTML page/m);
+  }
+});
+
+test("a truncated file of the log is a failed read", async (context) => {
+  for (const prefix of ["checkpoint", "tile/0/", "tile/entries/"]) {
+    const url = await startServer(context, (request, response) => {
+      const path = request.url!.slice(1);
+      response.end(readVectorFile(path).subarray(0, path.startsWith(prefix) ? 20 : undefined));
+    });
+    assert.match((await verifyMirror(url)).stdout, /^FAILED read: /m, prefix);
+  }
+});
+
+test("revalidates a cached error or truncated body", async (context) => {
+  for (const cachedStatus of [200, 403, 404]) {
+    const url = await startServer(context, ({ url, headers }, response) =>
+      headers["cache-control"] === "no-cache"
+        ? response.end(readVectorFile(url!.slice(1)))
+        : response.writeHead(cachedStatus).end("{"),
+    );
+    const { status, stderr } = await verifyMirror(url);
+    assert.equal(status, 0, stderr);
+  }
+});
+
+test("refuses a URL with a secret, and does not repeat it", async () => {
+  for (const url of ["http://user:secret@127.0.0.1:1/", "http://127.0.0.1:1/?token=secret"]) {
+    const { status, stdout, stderr } = await verifyMirror(url);
+    assert.equal(status, 2);
+    assert.doesNotMatch(stdout + stderr, /secret/);
+  }
 });

@@ -117,6 +117,10 @@ const READ_RULES = [
   "file.missing",
   "file.unavailable",
   "file.size",
+  "checkpoint.encoding",
+  "log.root",
+  "log.tile",
+  "log.bundle",
   "blob.descriptor",
   "blob.chunk",
 ];

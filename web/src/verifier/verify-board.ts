@@ -6,7 +6,7 @@ import { verifyArchiveFiles } from "./board/archive";
 import { BlobReader } from "./board/blob-reader";
 import type { BlobReference } from "./board/blobs";
 import { wrapRecords } from "./board/records";
-import type { BoardSource } from "./board/source";
+import { type BoardSource, decodeFile } from "./board/source";
 import { TiledLog } from "./board/tiled-log";
 import { type Election, verifyManifest } from "./election";
 import { FactsRecorder } from "./facts/recorder";
@@ -61,8 +61,9 @@ async function readElection({ source, electionId }: VerificationRequest): Promis
 }
 
 async function openLog(source: BoardSource, election: Election) {
-  const note = await source.readFile("checkpoint", MAXIMUM_NOTE_BYTE_COUNT);
-  const checkpoint = parseTextFile("checkpoint", () => parseCheckpoint(election, decodeUtf8(note)));
+  const checkpoint = await decodeFile(source, "checkpoint", MAXIMUM_NOTE_BYTE_COUNT, (note) =>
+    parseTextFile("checkpoint", () => parseCheckpoint(election, decodeUtf8(note))),
+  );
   return { checkpoint, log: await TiledLog.open(source, checkpoint) };
 }
 

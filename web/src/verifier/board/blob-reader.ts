@@ -15,7 +15,7 @@ import {
   listChunkRanges,
 } from "./blobs";
 import { readAllRecords, type RecordList } from "./records";
-import type { BoardSource } from "./source";
+import { type BoardSource, decodeFile } from "./source";
 
 const MAXIMUM_DESCRIPTOR_BYTE_COUNT = 2 ** 20;
 const MAXIMUM_CACHE_BYTE_COUNT = 64 * 2 ** 20;
@@ -79,19 +79,26 @@ export class BlobReader {
     const { id, recordSize, recordCount } = reference;
     const [path, ...chunkPaths] = listBlobPaths(reference);
     const header = encodeDescriptorHeader(reference);
-    const descriptor = await this.source.readFile(path!, MAXIMUM_DESCRIPTOR_BYTE_COUNT);
-    const reader = new ByteReader(descriptor);
-    requireCheck(
-      hex.encode(computeHash(descriptor)) === id &&
-        descriptor.length === header.length + HASH_BYTE_COUNT * chunkPaths.length &&
-        equalBytes(reader.readBytes(header.length), header),
-      "blob.descriptor",
-      `${path} does not match its id and ${recordCount} records of ${recordSize} bytes`,
+    const hashReader = await decodeFile(
+      this.source,
+      path!,
+      MAXIMUM_DESCRIPTOR_BYTE_COUNT,
+      (descriptor) => {
+        const reader = new ByteReader(descriptor);
+        requireCheck(
+          hex.encode(computeHash(descriptor)) === id &&
+            descriptor.length === header.length + HASH_BYTE_COUNT * chunkPaths.length &&
+            equalBytes(reader.readBytes(header.length), header),
+          "blob.descriptor",
+          `${path} does not match its id and ${recordCount} records of ${recordSize} bytes`,
+        );
+        return reader;
+      },
     );
     return listChunkRanges(reference).map(([startIndex, endIndex], chunkIndex) => ({
       path: chunkPaths[chunkIndex]!,
       byteCount: (endIndex - startIndex) * recordSize,
-      hash: reader.readHash(),
+      hash: hashReader.readHash(),
       isVerified: false,
     }));
   }
@@ -110,14 +117,15 @@ export class BlobReader {
     return bytes;
   }
 
-  private async loadChunk(chunk: Chunk): Promise<Uint8Array> {
-    const bytes = await this.source.readFile(chunk.path, chunk.byteCount);
-    requireCheck(
-      bytes.length === chunk.byteCount && equalBytes(hashChunk(bytes), chunk.hash),
-      "blob.chunk",
-      `${chunk.path} does not match its descriptor`,
-    );
-    chunk.isVerified = true;
-    return bytes;
+  private loadChunk(chunk: Chunk): Promise<Uint8Array> {
+    return decodeFile(this.source, chunk.path, chunk.byteCount, (bytes) => {
+      requireCheck(
+        bytes.length === chunk.byteCount && equalBytes(hashChunk(bytes), chunk.hash),
+        "blob.chunk",
+        `${chunk.path} does not match its descriptor`,
+      );
+      chunk.isVerified = true;
+      return bytes;
+    });
   }
 }

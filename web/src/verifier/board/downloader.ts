@@ -13,7 +13,12 @@ const MAXIMUM_RETRY_DELAY_MS = 300_000;
 const MAXIMUM_ATTEMPT_COUNT = 10;
 /** The default of 250 ms abandons a working address on a link with a longer round trip. */
 const ADDRESS_TIMEOUT_MS = 2000;
-const TEXT_PATHS = ["manifest.json", "checkpoint"];
+
+/** Decodes and authenticates a file, or throws a `VerificationError`. */
+export type Decoder<T> = (bytes: Uint8Array) => T;
+
+/** The download has used up its attempts. */
+class ExhaustedAttemptsError extends VerificationError {}
 
 /** A status that a later attempt may not get. */
 class TransientStatusError extends Error {
@@ -50,42 +55,81 @@ async function requireSuccess(url: URL, { status, headers, body }: Response): Pr
   throw new VerificationError(check, `${url} has HTTP status ${status}`);
 }
 
+/** Binary files can start with any byte. */
+function hasExpectedSyntax(path: string, bytes: Uint8Array): boolean {
+  if (path === "checkpoint") return !/^\s*</.test(Buffer.from(bytes).toString());
+  try {
+    return path !== "manifest.json" || JSON.parse(Buffer.from(bytes).toString()) instanceof Object;
+  } catch {
+    return false;
+  }
+}
+
 export class Downloader {
-  private readonly fetch: Fetch;
+  private fetch: Fetch;
+  private skippedAddressCount = 0;
   private completedCount = 0;
 
   constructor(private readonly baseUrl: URL) {
     setDefaultAutoSelectFamilyAttemptTimeout(ADDRESS_TIMEOUT_MS);
-    this.fetch = createFetch();
+    this.fetch = createFetch(0);
+  }
+
+  readFile(path: string, maximumByteCount: number): Promise<Uint8Array> {
+    return this.decodeFile(path, maximumByteCount, (bytes) => bytes);
+  }
+
+  /** A cache may hold an error or a truncated body, so a failed file is revalidated once. */
+  async decodeFile<T>(path: string, maximumByteCount: number, decode: Decoder<T>): Promise<T> {
+    const url = new URL(path, this.baseUrl);
+    const download = async (revalidates: boolean) => {
+      const bytes = await this.downloadWithRetries(url, maximumByteCount, revalidates);
+      requireCheck(
+        hasExpectedSyntax(path, bytes),
+        "file.unavailable",
+        `${url} is truncated, or an HTML page as from a firewall or a login`,
+      );
+      return decode(bytes);
+    };
+    // The checkpoint is the only file that changes.
+    return download(path === "checkpoint").catch((error: unknown) => {
+      if (error instanceof ExhaustedAttemptsError || !(error instanceof VerificationError))
+        throw error;
+      return download(true);
+    });
   }
 
   /** Retries network errors and transient statuses. */
-  async readFile(path: string, maximumByteCount: number): Promise<Uint8Array> {
-    const url = new URL(path, this.baseUrl);
+  private async downloadWithRetries(
+    url: URL,
+    maximumByteCount: number,
+    revalidates: boolean,
+  ): Promise<Uint8Array> {
     let earlierCompletedCount = this.completedCount;
     for (let failureCount = 1; ; failureCount++) {
+      const { skippedAddressCount } = this;
       try {
-        const bytes = await this.downloadWithTimeout(url, maximumByteCount);
-        // Binary files can start with any byte.
-        requireCheck(
-          !TEXT_PATHS.includes(path) || !/^\s*</.test(Buffer.from(bytes).toString("latin1")),
-          "file.unavailable",
-          `${url} is an HTML page, as from a firewall or a login`,
-        );
+        const bytes = await this.downloadWithTimeout(url, maximumByteCount, revalidates);
         this.completedCount++;
         return bytes;
       } catch (error) {
         if (error instanceof VerificationError) throw error;
+        // A port forwarder accepts connections for a dead server.
+        if (
+          !(error instanceof TransientStatusError) &&
+          skippedAddressCount === this.skippedAddressCount
+        ) {
+          this.fetch = createFetch(++this.skippedAddressCount);
+        }
         const { status, retryAfterMs = 0 }: Partial<TransientStatusError> =
           error instanceof TransientStatusError ? error : {};
         // A rate limit that this program's other downloads have used up is no fault of the source.
         if (status === 429 && this.completedCount > earlierCompletedCount) failureCount = 1;
         earlierCompletedCount = this.completedCount;
-        requireCheck(
-          failureCount < MAXIMUM_ATTEMPT_COUNT,
-          "file.unavailable",
-          `${url} failed ${failureCount} times: ${describeCause(error)}`,
-        );
+        if (failureCount === MAXIMUM_ATTEMPT_COUNT) {
+          const detail = `${url} failed ${failureCount} times: ${describeCause(error)}`;
+          throw new ExhaustedAttemptsError("file.unavailable", detail);
+        }
         // Without Retry-After, doubling outlasts a rate limit's window.
         const backoffMs =
           MINIMUM_RETRY_DELAY_MS * (status === 429 && !retryAfterMs ? 2 ** (failureCount - 1) : 1);
@@ -96,7 +140,11 @@ export class Downloader {
   }
 
   /** Each received KiB extends the timeout by a second, so that a slow link completes the file. */
-  private async downloadWithTimeout(url: URL, maximumByteCount: number): Promise<Uint8Array> {
+  private async downloadWithTimeout(
+    url: URL,
+    maximumByteCount: number,
+    revalidates: boolean,
+  ): Promise<Uint8Array> {
     const controller = new AbortController();
     const abortDownload = () => controller.abort(new Error("the download timed out"));
     const startMs = performance.now();
@@ -118,8 +166,7 @@ export class Downloader {
         signal: controller.signal,
         headers: {
           "user-agent": `mixvote-verify/${version}`,
-          // The checkpoint is the only file that changes.
-          ...(url.pathname.endsWith("/checkpoint") && { "cache-control": "no-cache" }),
+          ...(revalidates && { "cache-control": "no-cache" }),
         },
       });
       await requireSuccess(url, response);

@@ -1,5 +1,6 @@
 /** Follows the variables http_proxy, https_proxy, all_proxy and no_proxy as curl reads them. */
-import { BlockList, isIP } from "node:net";
+import { lookup } from "node:dns";
+import { BlockList, isIP, type LookupFunction } from "node:net";
 
 const LOOPBACK_HOST = /^(localhost|127(\.\d+){3}|\[::1\])$/;
 
@@ -43,25 +44,44 @@ export function findProxy(url: URL): string {
   return proxy === "" || proxy.includes("://") ? proxy : `http://${proxy}`;
 }
 
-async function createProxyFetch(): Promise<Fetch> {
+/** Moves the first `skipCount` addresses of a name to the end. */
+function createRotatedLookup(skipCount: number): LookupFunction {
+  return (hostname, options, callback) =>
+    lookup(hostname, { ...options, all: true }, (error, addresses = []) => {
+      const index = skipCount % addresses.length;
+      callback(error, [...addresses.slice(index), ...addresses.slice(0, index)]);
+    });
+}
+
+async function createAgentFetch(skipCount: number): Promise<Fetch> {
   const undici = await import("undici");
   const dispatcher = new undici.Agent({
     factory(origin) {
       const uri = findProxy(new URL(origin));
-      if (uri && !/^https?:/i.test(uri))
-        throw new Error("the proxy must be an HTTP or HTTPS proxy");
+      if (!uri) {
+        const connect = { autoSelectFamily: true, lookup: createRotatedLookup(skipCount) };
+        return new undici.Pool(origin, { connect });
+      }
+      if (!/^https?:/i.test(uri) || !URL.canParse(uri)) {
+        throw new Error(
+          "the proxy variable is invalid, expected [http|https://][USER:PASSWORD@]HOST[:PORT]",
+        );
+      }
       // Proxies commonly admit CONNECT only to port 443, so plain HTTP is not tunnelled.
-      return uri ? new undici.ProxyAgent({ uri, proxyTunnel: false }) : new undici.Pool(origin);
+      return new undici.ProxyAgent({ uri, proxyTunnel: false });
     },
   });
   return (url, options) =>
     (undici.fetch as unknown as Fetch)(url, { ...options, dispatcher } as RequestInit);
 }
 
-/** Node.js's own `fetch` ignores the variables. A redirect can change the scheme and the host. */
-export function createFetch(): Fetch {
+/**
+ * Returns a client that tries a name's first `skipCount` addresses last. Node.js's own `fetch`
+ * cannot, and ignores the variables. A redirect can change the scheme and the host.
+ */
+export function createFetch(skipCount: number): Fetch {
   const hasProxy = ["http_proxy", "https_proxy", "all_proxy"].some(readVariable);
-  if (!hasProxy) return (url, options) => fetch(url, options);
-  const proxyFetch = createProxyFetch();
-  return async (url, options) => (await proxyFetch)(url, options);
+  if (!hasProxy && skipCount === 0) return (url, options) => fetch(url, options);
+  const agentFetch = createAgentFetch(skipCount);
+  return async (url, options) => (await agentFetch)(url, options);
 }

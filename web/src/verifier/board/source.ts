@@ -3,13 +3,26 @@ import { readdir, readFile, realpath, stat } from "node:fs/promises";
 import { join } from "node:path";
 import { requireCheck, VerificationError } from "../../protocol/encoding";
 import { requireFileSize } from "../limits";
-import { Downloader } from "./downloader";
+import { type Decoder, Downloader } from "./downloader";
 
 export interface BoardSource {
   /** Fails with `file.missing`, `file.size` or `file.unavailable`. */
   readFile(path: string, maximumByteCount: number): Promise<Uint8Array>;
+  /** Present if the source reads a file again when `decode` refuses it. */
+  decodeFile?<T>(path: string, maximumByteCount: number, decode: Decoder<T>): Promise<T>;
   /** Absent if the source cannot list its files. */
   listFiles?(): Promise<string[]>;
+}
+
+export async function decodeFile<T>(
+  source: BoardSource,
+  path: string,
+  maximumByteCount: number,
+  decode: Decoder<T>,
+): Promise<T> {
+  return source.decodeFile
+    ? source.decodeFile(path, maximumByteCount, decode)
+    : decode(await source.readFile(path, maximumByteCount));
 }
 
 /** Follows symbolic links. A link without a target counts as a file. */
@@ -57,7 +70,11 @@ function openDirectory(directory: string): BoardSource {
 
 /** `location` is a directory, or the HTTP or HTTPS URL of a replica or a static mirror. */
 export function openSource(location: string): BoardSource {
-  return /^https?:\/\//i.test(location)
-    ? new Downloader(new URL(location.replace(/\/?$/, "/")))
-    : openDirectory(location);
+  if (!/^https?:\/\//i.test(location)) return openDirectory(location);
+  const url = new URL(location.replace(/\/?$/, "/"));
+  // Reports and errors repeat a URL, so this one omits the password.
+  if (url.href !== url.origin + url.pathname) {
+    throw new Error("SOURCE has a user name, a password, a query or a fragment, expected none");
+  }
+  return new Downloader(url);
 }

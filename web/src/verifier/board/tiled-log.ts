@@ -18,11 +18,17 @@ import {
 } from "../../protocol/merkle";
 import { findFailure } from "../failure";
 import { decodeRecords } from "../math/points";
-import type { BoardSource } from "./source";
+import { type BoardSource, decodeFile } from "./source";
 
 const TILE_WIDTH = 256;
 const MAXIMUM_ENTRY_BYTE_COUNT = 65_535;
 const PARTIAL_TILE_PATH = /^tile\/(entries|\d)\/([x\d/]+)\.p\/([1-9]\d*)$/;
+
+interface TileFile {
+  path: string;
+  fileWidth: number;
+  bytes: Uint8Array;
+}
 
 export function formatTilePath(level: number | "entries", index: number, width: number): string {
   const digits = String(index);
@@ -47,6 +53,36 @@ function computeSubtreeRoot(hashes: Uint8Array[]): Uint8Array {
     computeSubtreeRoot(hashes.slice(0, leftSize)),
     computeSubtreeRoot(hashes.slice(leftSize)),
   );
+}
+
+function decodeHashes({ path, fileWidth, bytes }: TileFile): Uint8Array[] {
+  const byteCount = fileWidth * HASH_BYTE_COUNT;
+  requireCheck(
+    bytes.length === byteCount,
+    "log.tile",
+    `${path} has ${bytes.length} bytes, expected ${byteCount}`,
+  );
+  return decodeRecords(bytes, (reader) => reader.readHash());
+}
+
+/** Returns the leading entries, which must have the leaf hashes `hashes`. */
+function decodeBundle({ path, fileWidth, bytes }: TileFile, hashes: Uint8Array[]): Uint8Array[] {
+  const reader = new ByteReader(bytes);
+  const entries: Uint8Array[] = [];
+  const failure = findFailure(() => {
+    for (const hash of hashes) {
+      const entry = reader.readBytes(reader.readUint(2));
+      requireCheck(
+        equalBytes(hashLeaf(entry), hash),
+        "log.bundle",
+        `entry ${entries.length} does not match its leaf hash`,
+      );
+      entries.push(entry);
+    }
+    if (fileWidth === hashes.length) reader.requireEnd();
+  });
+  requireCheck(!failure, "log.bundle", `${path}: ${failure?.detail}`);
+  return entries;
 }
 
 /** Every hash and entry that an instance returns is authenticated by the checkpoint. */
@@ -133,15 +169,18 @@ export class TiledLog {
    * Reads a tile's file, or else the full one or that of the source's present checkpoint. An update
    * of a mirror can delete the partial tiles of the checkpoint that was fetched.
    */
-  private async readTileFile(level: number | "entries", index: number, width: number) {
+  private async readTileFile<T>(
+    level: number | "entries",
+    index: number,
+    width: number,
+    decode: (file: TileFile) => T,
+  ): Promise<T> {
     const itemByteCount = level === "entries" ? 2 + MAXIMUM_ENTRY_BYTE_COUNT : HASH_BYTE_COUNT;
-    const readWidth = async (fileWidth: number) => {
+    const readWidth = (fileWidth: number) => {
       const path = formatTilePath(level, index, fileWidth);
-      return {
-        path,
-        fileWidth,
-        bytes: await this.source.readFile(path, fileWidth * itemByteCount),
-      };
+      return decodeFile(this.source, path, fileWidth * itemByteCount, (bytes) =>
+        decode({ path, fileWidth, bytes }),
+      );
     };
     try {
       return await readWidth(width);
@@ -157,24 +196,8 @@ export class TiledLog {
     }
   }
 
-  private async readBundle(index: number, hashes: Uint8Array[]): Promise<Uint8Array[]> {
-    const { path, fileWidth, bytes } = await this.readTileFile("entries", index, hashes.length);
-    const reader = new ByteReader(bytes);
-    const entries: Uint8Array[] = [];
-    const failure = findFailure(() => {
-      for (const hash of hashes) {
-        const entry = reader.readBytes(reader.readUint(2));
-        requireCheck(
-          equalBytes(hashLeaf(entry), hash),
-          "log.bundle",
-          `entry ${entries.length} does not match its leaf hash`,
-        );
-        entries.push(entry);
-      }
-      if (fileWidth === hashes.length) reader.requireEnd();
-    });
-    requireCheck(!failure, "log.bundle", `${path}: ${failure?.detail}`);
-    return entries;
+  private readBundle(index: number, hashes: Uint8Array[]): Promise<Uint8Array[]> {
+    return this.readTileFile("entries", index, hashes.length, (file) => decodeBundle(file, hashes));
   }
 
   private getTileWidth(level: number, index: number): number {
@@ -202,13 +225,6 @@ export class TiledLog {
   }
 
   private async readHashes(level: number, index: number, width: number): Promise<Uint8Array[]> {
-    const { path, fileWidth, bytes } = await this.readTileFile(level, index, width);
-    const byteCount = fileWidth * HASH_BYTE_COUNT;
-    requireCheck(
-      bytes.length === byteCount,
-      "log.tile",
-      `${path} has ${bytes.length} bytes, expected ${byteCount}`,
-    );
-    return decodeRecords(bytes, (reader) => reader.readHash()).slice(0, width);
+    return (await this.readTileFile(level, index, width, decodeHashes)).slice(0, width);
   }
 }

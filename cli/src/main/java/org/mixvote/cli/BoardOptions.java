@@ -9,6 +9,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
@@ -82,13 +83,29 @@ public final class BoardOptions {
   public static URI parseUrl(String text) {
     try {
       URI url = new URI(text.strip());
-      if (UrlAuthority.find(url).isPresent() && String.valueOf(url.getScheme()).matches("https?")) {
-        return url;
+      if (String.valueOf(url.getRawAuthority()).contains("@")) {
+        // Reports and errors repeat a URL, so this one omits the password.
+        throw new UsageException("a URL has a user name or a password, expected a public URL");
+      }
+      if (UrlAuthority.isHttpUrl(url)) {
+        String scheme = url.getScheme();
+        return new URI(scheme.toLowerCase(Locale.ROOT) + url.toString().substring(scheme.length()));
       }
     } catch (URISyntaxException _) {
       // Reported below.
     }
     throw new UsageException("'" + text + "' is not an http or https URL");
+  }
+
+  /** Like {@link #parseUrl}, for a URL to which paths are appended. */
+  public static URI parseBaseUrl(String text) {
+    URI url = parseUrl(text);
+    if (url.getRawQuery() != null || url.getRawFragment() != null) {
+      throw new UsageException(
+          "the URL %s has a query or a fragment, expected neither"
+              .formatted(url.toString().replaceFirst("[?#].*", "")));
+    }
+    return url;
   }
 
   public Duration getTimeout() {
@@ -196,7 +213,7 @@ public final class BoardOptions {
   public List<URI> listReplicaUrls() throws IOException {
     List<URI> urls = new ArrayList<>();
     if (replicaUrls != null) {
-      replicaUrls.forEach(url -> urls.add(parseUrl(url)));
+      replicaUrls.forEach(url -> urls.add(parseBaseUrl(url)));
     }
     if (addressesFile != null) {
       urls.addAll(AddressBook.read(addressesFile).getPublicUrls());

@@ -6,7 +6,9 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -91,6 +93,28 @@ class AuditorCommandsTest {
     assertThat(fixture.runCommand("audit" + boardOptions).output())
         .contains("FAILED read: ", "The check files is incomplete", "NOT verified")
         .doesNotContain("FAILED files");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"checkpoint", "tile/0", "tile/entries"})
+  void truncatedLogFileIsReportedAsAFailedRead(String path) throws IOException {
+    try (Stream<Path> files = Files.walk(fixture.resolvePath("auditor/archive/" + path))) {
+      for (Path file : files.filter(Files::isRegularFile).toList()) {
+        Files.write(file, Arrays.copyOf(Files.readAllBytes(file), 20));
+      }
+    }
+
+    assertThat(fixture.runCommand("audit" + boardOptions).output()).contains("FAILED read: ");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"http://user:secret@127.0.0.1:1/", "HTTP://127.0.0.1:1/?token=secret"})
+  void urlWithASecretIsRefusedAndNotRepeated(String url) throws IOException {
+    CommandResult result =
+        fixture.runCommand("audit" + boardOptions.replace("./auditor/archive", url));
+
+    result.assertFailure(2, "URL", " has a ");
+    assertThat(result.toString()).doesNotContain("secret");
   }
 
   @Test

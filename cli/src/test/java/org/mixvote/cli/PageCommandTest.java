@@ -11,6 +11,8 @@ import java.net.InetSocketAddress;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -23,6 +25,7 @@ class PageCommandTest {
   private static final String SERVED_ID = "a".repeat(64);
 
   @TempDir Path directory;
+  private final Set<String> limitedPaths = ConcurrentHashMap.newKeySet();
   private HttpServer host;
 
   @BeforeEach
@@ -50,7 +53,10 @@ class PageCommandTest {
         exchange -> {
           try (exchange) {
             String path = exchange.getRequestURI().getPath();
-            if (bodies.containsKey(path)) {
+            if (limitedPaths.remove(path)) {
+              exchange.getResponseHeaders().add("Retry-After", "1");
+              exchange.sendResponseHeaders(429, -1);
+            } else if (bodies.containsKey(path)) {
               exchange.sendResponseHeaders(200, 0);
               exchange.getResponseBody().write(bodies.get(path).getBytes(UTF_8));
             } else {
@@ -70,6 +76,14 @@ class PageCommandTest {
   @Test
   void namesTheTargetOfARedirect() throws IOException {
     verifyPage("/vote", "").assertFailure(1, "redirects to /vote/");
+  }
+
+  @Test
+  void waitsForARateLimit() throws IOException {
+    limitedPaths.addAll(Set.of("/vote/", "/vote/election.json"));
+
+    verifyPage("/vote/", " --election-id " + SERVED_ID).assertSuccess();
+    assertThat(limitedPaths).isEmpty();
   }
 
   @Test

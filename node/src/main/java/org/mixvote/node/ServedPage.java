@@ -8,6 +8,8 @@ import java.util.Arrays;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.mixvote.common.Hash;
 import org.mixvote.common.MalformedDataException;
@@ -18,6 +20,7 @@ import org.mixvote.replica.page.PageConfiguration;
 import org.mixvote.replica.page.VotingPage;
 import org.mixvote.transport.Futures;
 import org.mixvote.transport.VertxFactory;
+import org.mixvote.transport.http.DownloadRetrier;
 import org.mixvote.transport.http.HttpEndpoint;
 import org.mixvote.transport.http.HttpStatusException;
 import org.mixvote.transport.http.Response;
@@ -86,7 +89,8 @@ public record ServedPage(Optional<Hash> electionId) {
   private static void requireEqualBrotliCopy(HttpEndpoint host, String path, byte[] page)
       throws IOException {
     Response response =
-        Futures.await(host.getEncoded(path, Brotli.CODING, VotingPage.MAXIMUM_BYTE_COUNT, TIMEOUT));
+        awaitWithRetries(
+            () -> host.getEncoded(path, Brotli.CODING, VotingPage.MAXIMUM_BYTE_COUNT, TIMEOUT));
     boolean isEncoded =
         response.getHeader("content-encoding").filter(Brotli.CODING::equals).isPresent();
     if (!Arrays.equals(
@@ -99,7 +103,8 @@ public record ServedPage(Optional<Hash> electionId) {
   private static Optional<Hash> fetchElectionId(HttpEndpoint host, String path) throws IOException {
     try {
       byte[] bytes =
-          Futures.await(host.get(path, PageConfiguration.MAXIMUM_BYTE_COUNT, TIMEOUT)).getBody();
+          awaitWithRetries(() -> host.get(path, PageConfiguration.MAXIMUM_BYTE_COUNT, TIMEOUT))
+              .getBody();
       return Optional.ofNullable(
           Json.decodeIgnoringUnknownKeys(bytes, HostConfiguration.class).electionId());
     } catch (HttpStatusException | MalformedDataException failure) {
@@ -112,6 +117,23 @@ public record ServedPage(Optional<Hash> electionId) {
   }
 
   private static byte[] fetchFile(HttpEndpoint host, String path) throws IOException {
-    return Futures.await(host.get(path, VotingPage.MAXIMUM_BYTE_COUNT, TIMEOUT)).getBody();
+    return awaitWithRetries(() -> host.get(path, VotingPage.MAXIMUM_BYTE_COUNT, TIMEOUT)).getBody();
+  }
+
+  /** Retries rate limits and outages. Any other status is an {@link HttpStatusException}. */
+  private static Response awaitWithRetries(Supplier<CompletableFuture<Response>> request)
+      throws IOException {
+    return new DownloadRetrier()
+        .callWithRetries(
+            () -> {
+              try {
+                return Futures.await(request.get());
+              } catch (HttpStatusException status) {
+                if (DownloadRetrier.isTransientStatus(status.getStatusCode())) {
+                  throw new IOException("the host is unavailable: " + status.getMessage(), status);
+                }
+                throw status;
+              }
+            });
   }
 }

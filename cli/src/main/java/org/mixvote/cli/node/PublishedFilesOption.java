@@ -32,6 +32,6 @@ final class PublishedFilesOption {
       throw new UsageException("--from needs --election-id");
     }
     return downloads.completeSettings(
-        BoardOptions.parseUrl(baseUrl), role, node.dataDirectory, node.electionId, files);
+        BoardOptions.parseBaseUrl(baseUrl), role, node.dataDirectory, node.electionId, files);
   }
 }

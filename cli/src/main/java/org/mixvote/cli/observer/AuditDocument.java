@@ -25,7 +25,16 @@ record AuditDocument(
 
   /** The rules that a mirror or a network can break for a valid election. */
   private static final Set<String> READ_RULES =
-      Set.of("file.missing", "file.unavailable", "file.size", "blob.descriptor", "blob.chunk");
+      Set.of(
+          "file.missing",
+          "file.unavailable",
+          "file.size",
+          "checkpoint.encoding",
+          "log.root",
+          "log.tile",
+          "log.bundle",
+          "blob.descriptor",
+          "blob.chunk");
 
   static AuditDocument create(
       Instant time, List<String> sources, Hash electionId, AuditSummary summary) {

@@ -84,7 +84,7 @@ public final class BoardLocations {
     UsageException.requireRange(
         "the number of locations", locations.size(), 1, MAXIMUM_LOCATION_COUNT);
     List<URI> urls =
-        locations.stream().filter(BoardLocations::isUrl).map(BoardOptions::parseUrl).toList();
+        locations.stream().filter(BoardLocations::isUrl).map(BoardOptions::parseBaseUrl).toList();
     try (ResourceStack resources = new ResourceStack()) {
       List<BoardCopy> copies = new ArrayList<>();
       if (!urls.isEmpty()) {

@@ -11,6 +11,7 @@ import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 import org.mixvote.audit.source.BoardCopy;
 import org.mixvote.audit.source.ResourceException;
+import org.mixvote.election.json.Json;
 import org.mixvote.tlog.BoardPaths;
 import org.mixvote.transport.Futures;
 import org.mixvote.transport.http.DownloadRetrier;
@@ -68,10 +69,27 @@ record HttpCopy(HttpEndpoint endpoint, TransferWindow uploadWindow, @Nullable Do
     return baseUrl + (baseUrl.endsWith("/") ? "" : "/") + path;
   }
 
+  /** A cache may hold an error or a truncated body, so a failed file is revalidated once. */
+  @Override
+  public <T> T readResource(String path, int maximumByteCount, Decoder<T> decoder)
+      throws IOException {
+    try {
+      return BoardCopy.super.readResource(path, maximumByteCount, decoder);
+    } catch (ResourceException failure) {
+      if (downloader == null) {
+        throw failure;
+      }
+      return decodeResource(
+          path,
+          downloadBytes(downloader, path, maximumByteCount, /* revalidates= */ true),
+          decoder);
+    }
+  }
+
   @Override
   public byte[] readBytes(String path, int maximumByteCount) throws IOException {
     if (downloader != null) {
-      return downloadBytes(downloader, path, maximumByteCount);
+      return downloadBytes(downloader, path, maximumByteCount, /* revalidates= */ false);
     }
     // A reader awaits every copy's checkpoint, so no copy may prolong that request.
     return awaitBody(
@@ -106,21 +124,27 @@ record HttpCopy(HttpEndpoint endpoint, TransferWindow uploadWindow, @Nullable Do
     }
   }
 
-  private byte[] downloadBytes(Downloader source, String path, int maximumByteCount)
+  private byte[] downloadBytes(
+      Downloader source, String path, int maximumByteCount, boolean revalidates)
       throws IOException {
     byte[] bytes =
         convertFailures(
             path,
-            () ->
-                path.equals(BoardPaths.CHECKPOINT)
-                    ? source.downloadCurrentFile("/" + path, maximumByteCount, REQUEST_TIMEOUT)
-                    : source.downloadFile("/" + path, maximumByteCount, REQUEST_TIMEOUT));
+            () -> {
+              if (path.equals(BoardPaths.CHECKPOINT)) {
+                return source.downloadCurrentFile("/" + path, maximumByteCount, REQUEST_TIMEOUT);
+              }
+              return revalidates
+                  ? source.revalidateFile("/" + path, maximumByteCount, REQUEST_TIMEOUT)
+                  : source.downloadFile("/" + path, maximumByteCount, REQUEST_TIMEOUT);
+            });
     // Binary files can start with any byte.
-    if ((path.equals(BoardPaths.MANIFEST) || path.equals(BoardPaths.CHECKPOINT))
-        && HTML_START.matcher(new String(bytes, StandardCharsets.ISO_8859_1)).lookingAt()) {
+    if (path.equals(BoardPaths.MANIFEST)
+        ? !Json.isWellFormed(bytes)
+        : path.equals(BoardPaths.CHECKPOINT)
+            && HTML_START.matcher(new String(bytes, StandardCharsets.ISO_8859_1)).lookingAt()) {
       throw new ResourceException(
-          "file.unavailable",
-          getLocation(path) + ": the response is an HTML page, as from a firewall or a login");
+          "file.unavailable", getLocation(path) + ": " + Downloader.FOREIGN_BODY_MESSAGE);
     }
     return bytes;
   }

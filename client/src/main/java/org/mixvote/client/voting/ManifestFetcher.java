@@ -16,8 +16,11 @@ import org.mixvote.client.query.ReplicaPool;
 import org.mixvote.client.query.ReplyCollector;
 import org.mixvote.common.Hash;
 import org.mixvote.common.VerificationException;
+import org.mixvote.election.json.Json;
 import org.mixvote.election.manifest.Manifest;
 import org.mixvote.tlog.BoardPaths;
+import org.mixvote.transport.http.Downloader;
+import org.mixvote.transport.http.HttpStatusException;
 
 /** Downloads the manifest whose hash is the pinned election id. */
 public final class ManifestFetcher {
@@ -38,6 +41,9 @@ public final class ManifestFetcher {
     Set<URI> mismatchedUrls = ConcurrentHashMap.newKeySet();
     ReplyCollector<Manifest> collector =
         response -> {
+          if (!Json.isWellFormed(response.getBody())) {
+            throw new HttpStatusException(502, "http_error", Downloader.FOREIGN_BODY_MESSAGE);
+          }
           try {
             return Optional.of(Manifest.decode(response.getBody(), pinnedElectionId));
           } catch (VerificationException exception) {

@@ -44,6 +44,7 @@ import org.mixvote.audit.AuditCheck;
 import org.mixvote.audit.AuditReport;
 import org.mixvote.client.archive.ArchiveWriter;
 import org.mixvote.client.board.BoardSource;
+import org.mixvote.client.voting.ManifestFetcher;
 import org.mixvote.common.Directories;
 import org.mixvote.election.verification.ProvingTrustees;
 import org.mixvote.tlog.BoardPaths;
@@ -151,9 +152,36 @@ class MirrorTest {
         .allSatisfy(path -> assertThat(mirror.directory.resolve(path)).exists());
   }
 
-  @Test
-  void firewallPageIsNoManifestOfAnotherElection() throws IOException {
-    URI url = startServer(request -> request.response().end("\n<!doctype html>"));
+  @ParameterizedTest
+  @ValueSource(ints = {200, 403, 404})
+  void revalidatesACachedErrorOrTruncatedBody(int cachedStatus) throws IOException {
+    publishAfter(() -> run.finishElection(TALLY));
+    URI url =
+        startServer(
+            request -> {
+              if ("no-cache".equals(request.getHeader("cache-control"))) {
+                request
+                    .response()
+                    .setStatusCode(307)
+                    .putHeader("location", mirror.getUrl() + request.path().substring(1))
+                    .end();
+              } else {
+                request.response().setStatusCode(cachedStatus).end("{");
+              }
+            });
+
+    assertTally(auditSource(BoardSource.openUrls(vertx, List.of(url))));
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"\n<!doctype html>", "", "{\"roll\":{}"})
+  void firewallPageOrTruncatedBodyIsNoManifestOfAnotherElection(String body) throws IOException {
+    URI url = startServer(request -> request.response().end(body));
+    assertThatThrownBy(
+            ManifestFetcher.fetchManifest(
+                    vertx, List.of(url), run.getElectionId(), Duration.ofSeconds(1))
+                ::join)
+        .hasCauseExactlyInstanceOf(IOException.class);
 
     assertThat(auditSource(BoardSource.openUrls(vertx, List.of(url))).checks())
         .map(AuditCheck::brokenRule)

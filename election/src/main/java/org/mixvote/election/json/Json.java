@@ -5,7 +5,9 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.core.JsonLocation;
 import com.fasterxml.jackson.core.JsonParseException;
+import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.core.JsonProcessingException;
+import com.fasterxml.jackson.core.JsonToken;
 import com.fasterxml.jackson.core.StreamReadFeature;
 import com.fasterxml.jackson.databind.DeserializationFeature;
 import com.fasterxml.jackson.databind.JsonMappingException;
@@ -72,6 +74,16 @@ public final class Json {
         MAPPER.reader().without(DeserializationFeature.FAIL_ON_UNKNOWN_PROPERTIES), bytes, type);
   }
 
+  /** Tells whether {@code bytes} start with a complete JSON object. */
+  public static boolean isWellFormed(byte[] bytes) {
+    try (JsonParser parser = MAPPER.createParser(bytes)) {
+      return parser.nextToken() == JsonToken.START_OBJECT
+          && parser.skipChildren().hasToken(JsonToken.END_OBJECT);
+    } catch (IOException _) {
+      return false;
+    }
+  }
+
   /** Builds the mapping of {@code type} ahead of its first use. */
   public static void prepareMapping(Class<?> type) {
     var _ = MAPPER.readerFor(type);
@@ -88,6 +100,9 @@ public final class Json {
   /** Describes a parser's failure without quoting its input, which may be secret. */
   public static String describeSyntaxError(JsonProcessingException exception) {
     String message = exception.getOriginalMessage();
+    if (COMMENT_MESSAGE.matcher(message).lookingAt()) {
+      return "JSON allows no comments";
+    }
     if (TRAILING_COMMA_MESSAGE.matcher(message).lookingAt()) {
       return "a key or value is missing before a closing bracket; if there is none, remove the comma";
     }
@@ -126,7 +141,7 @@ public final class Json {
     }
     if (exception instanceof JsonParseException syntaxError) {
       if (COMMENT_MESSAGE.matcher(exception.getOriginalMessage()).lookingAt()) {
-        return "JSON allows no comments";
+        return describeSyntaxError(exception);
       }
       return syntaxError.getProcessor() != null
               && syntaxError.getProcessor().getParsingContext().inRoot()

@@ -19,6 +19,7 @@ import org.mixvote.common.Hash;
 import org.mixvote.common.MalformedDataException;
 import org.mixvote.common.UrlAuthority;
 import org.mixvote.election.json.DocumentFiles;
+import org.mixvote.election.json.Json;
 import org.mixvote.election.manifest.Manifest;
 import org.mixvote.election.participant.AddressBook;
 import org.mixvote.election.participant.Role;
@@ -114,6 +115,10 @@ public final class PublishedFiles implements Closeable {
             try (OutputStream output = Files.newOutputStream(file, StandardOpenOption.CREATE_NEW)) {
               copyFile(downloader, baseUrl, name, maximumByteCount, output);
             }
+            if (name.endsWith(".json") && !Json.isWellFormed(Files.readAllBytes(file))) {
+              throw new IOException(
+                  describeFailure(baseUrl, name) + ": " + Downloader.FOREIGN_BODY_MESSAGE);
+            }
             return file;
           });
     } finally {
@@ -121,11 +126,15 @@ public final class PublishedFiles implements Closeable {
     }
   }
 
+  private static String describeFailure(URI baseUrl, String name) {
+    return "cannot download " + baseUrl.toString().replaceFirst("/?$", "/") + name;
+  }
+
   private static void copyFile(
       Downloader downloader, URI baseUrl, String name, long maximumByteCount, OutputStream output)
       throws IOException {
     Duration timeout = BASE_TIMEOUT.plusSeconds(maximumByteCount / MINIMUM_BYTE_COUNT_PER_SECOND);
-    String prefix = "cannot download " + baseUrl.toString().replaceFirst("/?$", "/") + name;
+    String prefix = describeFailure(baseUrl, name);
     try {
       downloader.copyCurrentFile("/" + name, maximumByteCount, timeout, output);
     } catch (HttpStatusException status) {

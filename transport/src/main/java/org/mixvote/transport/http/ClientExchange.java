@@ -8,9 +8,11 @@ import io.vertx.core.http.HttpClientRequest;
 import io.vertx.core.http.HttpClientResponse;
 import io.vertx.core.http.HttpMethod;
 import io.vertx.core.http.RequestOptions;
+import io.vertx.core.net.SocketAddress;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.net.URI;
+import java.net.UnknownHostException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -38,6 +40,7 @@ final class ClientExchange {
   private final RequestOpener opener;
   private final CompletableFuture<Response> result = new CompletableFuture<>();
   private @Nullable HttpClientRequest openRequest;
+  private @Nullable SocketAddress address;
   private long receivedByteCount;
   private long startNanos;
   private long startByteCount;
@@ -85,18 +88,24 @@ final class ClientExchange {
                 }
               });
       opener
-          .openRequest(options.setConnectTimeout(timeoutMillis), result::isDone)
+          .openRequest(options.setConnectTimeout(timeoutMillis), this::beginAttempt)
           .onComplete(request -> sendBody(request, body), this::reportFailure);
     } catch (IllegalStateException exception) {
       reportFailure(exception);
     }
   }
 
+  /** Returns false if the request is abandoned. */
+  private boolean beginAttempt(SocketAddress attemptAddress) {
+    address = attemptAddress;
+    return !result.isDone();
+  }
+
   private void checkTimeout(Vertx vertx, long timeoutMillis) {
     long byteCount = progress.getByteCount() - startByteCount;
     if (!extendsTimeout || byteCount == 0) {
       if (byteCount == 0) {
-        opener.reportTimeout();
+        opener.reportFailure(address);
       }
       reportFailure(new TimeoutException("no response within " + timeoutMillis + " ms"));
       return;
@@ -122,7 +131,7 @@ final class ClientExchange {
 
   private void sendBody(HttpClientRequest request, byte[] body) {
     openRequest = request;
-    request.exceptionHandler(this::reportFailure);
+    request.exceptionHandler(this::reportLostRequest);
     if (result.isDone()) {
       resetOpenRequest();
       return;
@@ -131,7 +140,7 @@ final class ClientExchange {
         options.getMethod().equals(HttpMethod.GET)
             ? request.send()
             : request.send(Buffer.buffer(body));
-    response.onComplete(this::readResponse, this::reportFailure);
+    response.onComplete(this::readResponse, this::reportLostRequest);
   }
 
   private void readResponse(HttpClientResponse response) {
@@ -208,6 +217,13 @@ final class ClientExchange {
     }
   }
 
+  private void reportLostRequest(Throwable cause) {
+    if (!result.isDone() && receivedByteCount == 0) {
+      opener.reportFailure(address);
+    }
+    reportFailure(cause);
+  }
+
   private void reportFailure(Throwable cause) {
     if (!result.isDone()) {
       String url = baseUrl.getScheme() + "://" + baseUrl.getRawAuthority() + options.getURI();
@@ -225,6 +241,10 @@ final class ClientExchange {
 
   /** Vert.x gives every failed handshake the same message; the reason is in its cause. */
   private static String describeFailure(Throwable failure) {
+    if (failure instanceof UnknownHostException) {
+      // The JVM's message for a cached failure is the bare name.
+      return "cannot resolve the host " + failure.getMessage();
+    }
     Throwable reason = failure instanceof SSLHandshakeException ? failure.getCause() : null;
     return Objects.requireNonNullElseGet(failure.getMessage(), failure::toString)
         + (reason == null ? "" : ": " + reason);

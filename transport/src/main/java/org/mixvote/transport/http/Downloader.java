@@ -12,6 +12,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Predicate;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 import org.mixvote.common.MalformedDataException;
 import org.mixvote.common.UrlAuthority;
@@ -22,8 +23,21 @@ import org.mixvote.transport.Futures;
  * makes one attempt; {@link DownloadRetrier} makes more. Blocking and thread-safe.
  */
 public final class Downloader implements AutoCloseable {
+  /** Describes a body with status 200 that does not have the syntax of the requested text file. */
+  public static final String FOREIGN_BODY_MESSAGE =
+      "the response is truncated, or an HTML page as from a firewall or a login";
+
   private static final int MAXIMUM_REDIRECT_COUNT = 10;
   private static final int MAXIMUM_RETAINED_ORIGIN_COUNT = 16;
+
+  /** Servers leave these in a {@code Location}, and {@link URI} refuses them. */
+  private static final Pattern UNESCAPED_CHARACTER = Pattern.compile("[ \"<>^`{|}]");
+
+  private enum Mode {
+    CACHED,
+    REVALIDATED,
+    MUTABLE
+  }
 
   /** A response that asks this client to send nothing until {@code endNanos}. */
   private record Pause(HttpStatusException refusal, long endNanos) {}
@@ -44,13 +58,19 @@ public final class Downloader implements AutoCloseable {
   /** Reads an immutable file, with a {@link TransferDeadline}. */
   public byte[] downloadFile(String path, int maximumByteCount, Duration timeout)
       throws IOException {
-    return download(path, BodyTarget.ofArray(maximumByteCount), timeout, /* isMutable= */ false);
+    return download(path, BodyTarget.ofArray(maximumByteCount), timeout, Mode.CACHED);
+  }
+
+  /** Like {@link #downloadFile}, for a file whose cached absence or content is in doubt. */
+  public byte[] revalidateFile(String path, int maximumByteCount, Duration timeout)
+      throws IOException {
+    return download(path, BodyTarget.ofArray(maximumByteCount), timeout, Mode.REVALIDATED);
   }
 
   /** Reads a small file that changes, so caches must revalidate it. */
   public byte[] downloadCurrentFile(String path, int maximumByteCount, Duration timeout)
       throws IOException {
-    return download(path, BodyTarget.ofArray(maximumByteCount), timeout, /* isMutable= */ true);
+    return download(path, BodyTarget.ofArray(maximumByteCount), timeout, Mode.MUTABLE);
   }
 
   /**
@@ -60,7 +80,7 @@ public final class Downloader implements AutoCloseable {
   public void copyCurrentFile(
       String path, long maximumByteCount, Duration timeout, OutputStream output)
       throws IOException {
-    download(path, new BodyTarget(maximumByteCount, output), timeout, /* isMutable= */ true);
+    download(path, new BodyTarget(maximumByteCount, output), timeout, Mode.MUTABLE);
   }
 
   @Override
@@ -69,19 +89,20 @@ public final class Downloader implements AutoCloseable {
     endpointsByOrigin.values().forEach(HttpEndpoint::close);
   }
 
-  private byte[] download(String path, BodyTarget bodyTarget, Duration timeout, boolean isMutable)
+  private byte[] download(String path, BodyTarget bodyTarget, Duration timeout, Mode mode)
       throws IOException {
     requireNoPause();
+    boolean extendsTimeout = mode != Mode.MUTABLE;
     URI url = URI.create(endpoint.getBaseUrl().toString().replaceFirst("/+$", "") + path);
     for (int redirectCount = 0; ; redirectCount++) {
       RequestOptions options = new RequestOptions();
-      if (isMutable) {
+      if (mode != Mode.CACHED) {
         options.putHeader("cache-control", "no-cache");
       }
       try {
         return redirectCount == 0
-            ? awaitBody(endpoint.sendGet(options, path, bodyTarget, timeout, !isMutable))
-            : readRedirectTarget(url, options, bodyTarget, timeout, !isMutable);
+            ? awaitBody(endpoint.sendGet(options, path, bodyTarget, timeout, extendsTimeout))
+            : readRedirectTarget(url, options, bodyTarget, timeout, extendsTimeout);
       } catch (HttpStatusException status) {
         recordPause(status);
         Optional<URI> target = resolveRedirect(url, status);
@@ -130,12 +151,18 @@ public final class Downloader implements AutoCloseable {
     try {
       return status.getLocation().isEmpty()
           ? Optional.empty()
-          : Optional.of(url.resolve(new URI(status.getLocation().get())))
+          : Optional.of(url.resolve(new URI(escapeLocation(status.getLocation().get()))))
               .filter(UrlAuthority::isHttpUrl)
               .filter(redirectFilter);
     } catch (URISyntaxException _) {
       return Optional.empty();
     }
+  }
+
+  private static String escapeLocation(String location) {
+    return UNESCAPED_CHARACTER
+        .matcher(location)
+        .replaceAll(match -> "%%%02X".formatted((int) match.group().charAt(0)));
   }
 
   /** A replica's usual delay concerns only the refused request. */

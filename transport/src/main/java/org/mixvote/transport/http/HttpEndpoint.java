@@ -54,6 +54,9 @@ public final class HttpEndpoint implements AutoCloseable {
   /** Web application firewalls refuse a request without one. */
   private static final String USER_AGENT = "mixvote";
 
+  /** The cookies and policies that gateways add can exceed the default of 8 KiB. */
+  private static final int MAXIMUM_PUBLIC_HEADER_BYTE_COUNT = 65_536;
+
   private record Origin(URI baseUrl, UrlAuthority authority) {}
 
   private volatile Supplier<URI> baseUrlSource;
@@ -81,6 +84,10 @@ public final class HttpEndpoint implements AutoCloseable {
       CertificateAuthorities.findTrustOptions().ifPresent(clientOptions::setTrustOptions);
     }
     this.isPublicClient = options.getKeyCertOptions() == null;
+    if (isPublicClient) {
+      clientOptions.setMaxHeaderSize(MAXIMUM_PUBLIC_HEADER_BYTE_COUNT);
+      clientOptions.getInitialSettings().setMaxHeaderListSize(MAXIMUM_PUBLIC_HEADER_BYTE_COUNT);
+    }
     ProxyOptions proxy =
         isPublicClient ? new ForwardProxies(System.getenv()).findProxy(baseUrl).orElse(null) : null;
     if (proxy != null && !usesTls) {

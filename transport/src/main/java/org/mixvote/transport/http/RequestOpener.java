@@ -8,7 +8,7 @@ import io.vertx.core.http.RequestOptions;
 import io.vertx.core.net.ProxyOptions;
 import io.vertx.core.net.ProxyType;
 import io.vertx.core.net.SocketAddress;
-import java.util.function.BooleanSupplier;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import org.mixvote.transport.resolution.AddressSelector;
 
@@ -25,8 +25,11 @@ final class RequestOpener {
     this.proxy = proxy;
   }
 
-  /** Returns the unsent request, unless {@code isAbandoned} holds before a connection attempt. */
-  Future<HttpClientRequest> openRequest(RequestOptions options, BooleanSupplier isAbandoned) {
+  /**
+   * Returns the unsent request. Each connection attempt needs the consent of {@code attemptFilter}.
+   */
+  Future<HttpClientRequest> openRequest(
+      RequestOptions options, Predicate<SocketAddress> attemptFilter) {
     selector =
         AddressSelector.reuseOrCreate(
             selector,
@@ -35,14 +38,15 @@ final class RequestOpener {
             proxy == null ? options.getPort() : proxy.getPort());
     return selector.openConnection(
         address ->
-            isAbandoned.getAsBoolean()
-                ? Future.failedFuture("the request was abandoned")
-                : client.request(routeRequest(options, address)));
+            attemptFilter.test(address)
+                ? client.request(routeRequest(options, address))
+                : Future.failedFuture("the request was abandoned"));
   }
 
-  void reportTimeout() {
-    if (selector != null) {
-      selector.reportTimeout();
+  /** Reports that a request to {@code address} got no response. */
+  void reportFailure(@Nullable SocketAddress address) {
+    if (selector != null && address != null) {
+      selector.reportFailure(address);
     }
   }
 

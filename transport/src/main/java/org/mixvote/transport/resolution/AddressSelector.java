@@ -24,8 +24,8 @@ import org.mixvote.transport.VertxInternals;
 /**
  * Selects the address at which one host and port are reached; Vert.x would try only the first. It
  * keeps an address until a connection to it fails or the name loses it, and also while the name
- * does not resolve. Lookups run on other threads, and delay only the first connection. Confined to
- * one context.
+ * does not resolve. Lookups run on other threads, and delay only the first connection and the one
+ * after a failure. Confined to one context.
  */
 public final class AddressSelector {
   private static final Duration REFRESH_INTERVAL = Duration.ofSeconds(2);
@@ -85,15 +85,18 @@ public final class AddressSelector {
       return connector.apply(selected);
     }
     SocketAddress address = selected;
+    if (hasFailed && pendingLookup == null) {
+      return replaceAddress(address).compose(next -> connectWithFailover(next, connector));
+    }
     if (System.nanoTime() - lookupNanos > REFRESH_INTERVAL.toNanos()) {
       var _ = startLookup();
     }
     return connectWithFailover(address, connector);
   }
 
-  /** Makes the next lookup test the addresses, because the selected one has not answered. */
-  public void reportTimeout() {
-    hasFailed = true;
+  /** Makes the next connection test the addresses, because {@code address} has not answered. */
+  public void reportFailure(SocketAddress address) {
+    hasFailed |= address.equals(selected);
   }
 
   private <T> Future<T> connectWithFailover(
@@ -158,7 +161,8 @@ public final class AddressSelector {
       throws IOException {
     List<InetAddress> addresses = new ArrayList<>(resolver.resolveHost(host));
     int previousIndex = addresses.stream().map(this::convertAddress).toList().indexOf(previous);
-    Collections.rotate(addresses, -Math.max(0, previousIndex));
+    // A failed address is tested last: a port forwarder accepts connections for a dead server.
+    Collections.rotate(addresses, testsPrevious ? -previousIndex - 1 : -Math.max(0, previousIndex));
     return convertAddress(
         addresses.size() == 1 || (previousIndex >= 0 && !testsPrevious)
             ? addresses.getFirst()

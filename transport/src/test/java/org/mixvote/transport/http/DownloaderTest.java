@@ -53,6 +53,13 @@ class DownloaderTest {
   }
 
   @Test
+  void followsARedirectWithUnescapedCharactersAndLargeHeaders() throws IOException {
+    assertThat(downloader.revalidateFile("/gateway", 100, TIMEOUT)).asString().isEqualTo("file");
+
+    assertThat(requests).endsWith("localhost /a%20b?token=c%7Cd no-cache");
+  }
+
+  @Test
   void copiesOnlyTheFinalBodyUnderALimitAboveTheIntRange() throws IOException {
     ByteArrayOutputStream output = new ByteArrayOutputStream();
 
@@ -114,6 +121,10 @@ class DownloaderTest {
       case "/board/moved" -> sendRedirect(request, "../relative");
       case "/relative" ->
           sendRedirect(request, "//127.0.0.1:" + port + "/store/a%2Fb?signature=c%3D");
+      case "/board/gateway" -> {
+        request.response().putHeader("set-cookie", "session=" + "x".repeat(20_000));
+        sendRedirect(request, "/a b?token=c|d");
+      }
       case "/board/loop" -> sendRedirect(request, "loop");
       case "/board/filtered" -> sendRedirect(request, "/forbidden");
       case "/board/foreign" -> sendRedirect(request, "file:///absent");

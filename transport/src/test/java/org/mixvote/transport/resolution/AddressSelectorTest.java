@@ -7,6 +7,7 @@ import io.vertx.core.Context;
 import io.vertx.core.Promise;
 import io.vertx.core.Vertx;
 import io.vertx.core.net.NetClient;
+import io.vertx.core.net.SocketAddress;
 import java.io.Closeable;
 import java.io.IOException;
 import java.net.ConnectException;
@@ -83,6 +84,22 @@ class AddressSelectorTest {
     second.close();
 
     assertThat(connect()).isEqualTo("127.0.0.2");
+  }
+
+  @Test
+  void leavesAnAddressThatAcceptsConnectionsButAnswersNoRequest() throws IOException {
+    setRecords("127.0.0.2", "127.0.0.3");
+    openListener("127.0.0.2", 1000);
+    openListener("127.0.0.3", 1000);
+    String failedHost = connect();
+
+    context.runOnContext(
+        _ -> selector.reportFailure(SocketAddress.inetSocketAddress(port, failedHost)));
+
+    for (int count = 0; count < 300 && connect().equals(failedHost); count++) {
+      Futures.sleep(Duration.ofMillis(100));
+    }
+    assertThat(connect()).isNotEqualTo(failedHost);
   }
 
   @Test
