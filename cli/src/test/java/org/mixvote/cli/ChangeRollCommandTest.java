@@ -137,6 +137,10 @@ class ChangeRollCommandTest {
     assertThat(reportRows("late", "late")).containsExactly("2 polls_closed", "3 polls_closed");
     assertThat(readReportRow("late", "late", 0)).doesNotContain(UNCONFIRMED_NOTE);
     assertThat(readReportRow("late", "late", 1)).contains(UNCONFIRMED_NOTE);
+
+    election.stopNodes();
+    submitBatch("late", " --timeout 1").assertFailure(1, "Repeat this command");
+    assertThat(reportRows("late", "late")).containsExactly("2 polls_closed", "3 pending");
   }
 
   @Test

@@ -207,22 +207,22 @@ public final class BatchOutcomes {
   }
 
   /**
-   * Takes over the receipts in {@code file}, which an earlier submission of {@code changes} wrote.
-   * Throws if it is another batch's file, which must not be replaced.
+   * Takes over the receipts and refusal proofs in {@code file}, which an earlier submission of
+   * {@code changes} wrote. Throws if it is another batch's file, which must not be replaced.
    */
   public void resumeFrom(Path file, List<SignedChange> changes) throws IOException {
     BatchOutcomes earlier = readFile(file, manifest);
     boolean isSameBatch = results.keySet().equals(earlier.results.keySet());
     for (SignedChange change : changes) {
-      Optional<Result> logged =
-          earlier
-              .findResult(change.rollIndex(), change.kind())
-              .filter(result -> result.outcome().isLogged());
-      if (logged.isPresent()) {
-        byte[] loggedEntry = logged.get().receipt().orElseThrow().getEntry();
+      Optional<Result> result = earlier.findResult(change.rollIndex(), change.kind());
+      Optional<Receipt> receipt = result.flatMap(Result::receipt);
+      if (receipt.isPresent()) {
+        byte[] loggedEntry = receipt.get().getEntry();
         isSameBatch &=
             change.entry().filter(entry -> Arrays.equals(entry.toEntry(), loggedEntry)).isPresent();
-        results.put(new Change(change.rollIndex(), change.kind()), logged.get());
+      }
+      if (receipt.isPresent() || result.flatMap(Result::proof).isPresent()) {
+        results.put(new Change(change.rollIndex(), change.kind()), result.orElseThrow());
       }
     }
     if (!isSameBatch) {

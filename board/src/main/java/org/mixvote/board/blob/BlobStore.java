@@ -161,7 +161,7 @@ public final class BlobStore {
 
   /** Like {@link #hasAllFiles}, and also requires the dimensions in {@code reference}. */
   public boolean hasBlob(BlobReference reference) throws IOException {
-    // No acknowledgement covers the dimensions, so the blob's author may have falsified them.
+    // A decryption shard has no acknowledgements, so its author may have falsified the dimensions.
     return findDescriptor(reference.id())
         .filter(descriptor -> descriptor.getReference().equals(reference))
         .filter(this::hasAllFiles)
