@@ -13,6 +13,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Executors;
@@ -152,6 +153,8 @@ public final class AddressSelector {
                   pendingLookup = null;
                   lookupNanos = System.nanoTime();
                   selected = result.succeeded() ? result.result() : previous;
+                  // A failure that was reported during the lookup concerns the previous address.
+                  hasFailed &= Objects.equals(selected, previous);
                 });
     pendingLookup = lookup.isComplete() ? null : lookup;
     return lookup;

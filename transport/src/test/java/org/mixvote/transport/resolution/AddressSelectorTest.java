@@ -96,10 +96,29 @@ class AddressSelectorTest {
     context.runOnContext(
         _ -> selector.reportFailure(SocketAddress.inetSocketAddress(port, failedHost)));
 
-    for (int count = 0; count < 300 && connect().equals(failedHost); count++) {
-      Futures.sleep(Duration.ofMillis(100));
-    }
+    waitForOtherHost(failedHost);
     assertThat(connect()).isNotEqualTo(failedHost);
+  }
+
+  @Test
+  void failureDuringALookupDoesNotCountAgainstTheNextAddress() throws IOException {
+    setRecords("127.0.0.2");
+    openListener("127.0.0.2", 1000);
+    openListener("127.0.0.3", 1000);
+    SocketAddress failedAddress = SocketAddress.inetSocketAddress(port, connect());
+    records = new CompletableFuture<>();
+
+    context.runOnContext(
+        _ -> {
+          selector.reportFailure(failedAddress);
+          var _ = selector.openConnection(client::connect);
+          selector.reportFailure(failedAddress);
+          records.complete(
+              List.of(InetAddress.ofLiteral("127.0.0.2"), InetAddress.ofLiteral("127.0.0.3")));
+        });
+
+    waitForOtherHost(failedAddress.host());
+    assertThat(List.of(connect(), connect())).containsOnly("127.0.0.3");
   }
 
   @Test
@@ -111,9 +130,7 @@ class AddressSelectorTest {
 
     setRecords("127.0.0.3");
 
-    for (int count = 0; count < 300 && connect().equals("127.0.0.2"); count++) {
-      Futures.sleep(Duration.ofMillis(100));
-    }
+    waitForOtherHost("127.0.0.2");
     assertThat(connect()).isEqualTo("127.0.0.3");
   }
 
@@ -186,6 +203,12 @@ class AddressSelectorTest {
       }
     } catch (SocketTimeoutException _) {
       // The backlog is full.
+    }
+  }
+
+  private void waitForOtherHost(String host) throws IOException {
+    for (int count = 0; count < 300 && connect().equals(host); count++) {
+      Futures.sleep(Duration.ofMillis(100));
     }
   }
 
