@@ -470,6 +470,7 @@ components:
         - `not_on_roll`, `revoked_credential`, `revoked_index`: an ineligible credential
         - `stale_replaced_hash`: another ballot of the credential was logged first
         - `already_voted`: revoting is off
+        - `invalid_content`: revoting is off, and the ballot names one that it replaces
         - `reused_ephemeral_key`: a logged ballot has the same encryption randomness
       content:
         application/json:
@@ -477,7 +478,7 @@ components:
             type: object
             required: [error, message, statement]
             properties:
-              error: {type: string, enum: [invalid_signature, invalid_proof, not_on_roll, revoked_credential, revoked_index, stale_replaced_hash, already_voted, reused_ephemeral_key, polls_closed]}
+              error: {type: string, enum: [invalid_signature, invalid_proof, invalid_content, not_on_roll, revoked_credential, revoked_index, stale_replaced_hash, already_voted, reused_ephemeral_key, polls_closed]}
               message: {type: string}
               statement: {$ref: "#/components/schemas/Base64"}
     RefusedEntry:
@@ -488,7 +489,7 @@ components:
             type: object
             required: [error, message]
             properties:
-              error: {type: string, enum: [invalid_signature, invalid_proof, invalid_content, duplicate, obsolete, limit_reached, not_on_roll, revoked_credential, revoked_index, polls_closed]}
+              error: {type: string, enum: [invalid_signature, invalid_proof, invalid_content, duplicate, obsolete, limit_reached, not_on_roll, revoked_credential, revoked_index, already_voted, polls_closed]}
               message: {type: string}
     RateLimited:
       description: Too many revotes of one credential
