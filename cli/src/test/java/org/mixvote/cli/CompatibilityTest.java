@@ -71,7 +71,17 @@ class CompatibilityTest {
         8,
         "Build the bridge?",
         23012,
-        "(?s).*of roll index 4 at log index 127.*Replica 0 signed that at log size 148.*Replica 3 signed that at log size 148.*");
+        "(?s).*of roll index 4 at log index 127.*Replica 0 signed that at log size 148.*Replica 3 signed that at log size 148.*"),
+    MANIFEST_VERSION_4(
+        "0.3.0",
+        "b3c7241101cda8884c03c6854beeac1a71cea0115f49239072b9c91b51505ca5",
+        "0000-0002-DYMV-FZXT-9VHD-SHRW-EBRS-MJBD",
+        334,
+        "7d328aac3d8e6dda76040081fc89c8e54dd9f565ffd6f157f83bef766b86edac",
+        2,
+        "Build the bridge?",
+        12112,
+        "(?s).*of roll index 4 at log index 134.*Replica 0 signed that at log size 136.*Replica 3 signed that at log size 136.*");
 
     final String fixtureName;
     final String electionId;
@@ -472,7 +482,8 @@ class CompatibilityTest {
           .isEqualTo(release.electionId);
       assertThatThrownBy(() -> directory.bindDecryptedList(otherList))
           .hasMessageContaining("was decrypted");
-      if (node.toTrustee().isMixer()) {
+      // The Bayer-Groth proof has no generations.
+      if (node.toTrustee().isMixer() && release != Release.MANIFEST_VERSION_4) {
         assertThatThrownBy(() -> directory.bindGeneration(0, otherList))
             .hasMessageContaining("generation 0 was used on input");
       }
