@@ -63,6 +63,7 @@ final class FalseSteps {
     TestStep changed = changePlaintext();
     List<Case> cases = new ArrayList<>();
     cases.add(new Case("changed plaintext", changed, LIST_SUM));
+    cases.add(new Case("changed first point", changeFirstPoint(), LIST_SUM));
     cases.add(new Case("plaintext error cancelled in kM", cancelErrorInMask(changed), BASE_MASK));
     cases.add(new Case("doubled ciphertext, halved exponent", doubleCiphertext(), PRODUCT_CHAIN));
     if (ballotCount > 1) {
@@ -148,6 +149,12 @@ final class FalseSteps {
     RecordSource proof =
         UncheckedProver.prove(statement, output, indexes, factors, TestCascade.SEED);
     return new TestStep(statement, input, encodedOutput, TestStep.readBytes(proof));
+  }
+
+  /** This changes plaintext 0, but satisfies the second component of {@code list.sum}. */
+  private TestStep changeFirstPoint() {
+    return proveOutput(
+        listIndexes(), output -> output.first().set(0, output.first().get(0).add(Point.GENERATOR)));
   }
 
   /** The left side of {@code list.sum} exceeds {@code S} by {@code v·U·G}, which kM can absorb. */

@@ -121,17 +121,18 @@ class VerificationRunTest {
         .doesNotHaveDuplicates();
   }
 
-  /** The predicted weights are equal, or derive from everything except the last responses. */
   @ParameterizedTest
-  @ValueSource(booleans = {true, false})
-  void exponentsMovedBetweenRowsPassOnlyUnderPredictedWeights(boolean areWeightsEqual) {
+  @ValueSource(strings = {"equal", "from the previous link", "without the last responses"})
+  void exponentsMovedBetweenRowsPassOnlyUnderPredictedWeights(String prediction) {
     TestCascade cascade = TestCascade.create(BALLOT_COUNT, 0);
     TestStep changed = new FalseSteps(cascade).changePlaintext();
     int openingCount = changed.listOpenings().size();
     List<Scalar> weights =
-        areWeightsEqual
-            ? Collections.nCopies(openingCount, Scalar.ONE)
-            : appendStep(WeightLink.ZERO, changed).deriveOpeningWeights(openingCount);
+        switch (prediction) {
+          case "equal" -> Collections.nCopies(openingCount, Scalar.ONE);
+          case "from the previous link" -> WeightLink.ZERO.deriveOpeningWeights(openingCount);
+          default -> appendStep(WeightLink.ZERO, changed).deriveOpeningWeights(openingCount);
+        };
     // The four equations of base.opening come last. Indexes 1 and 4 are in column 1 of rows 0 and
     // 1, and encrypt 2·G and 5·G.
     Scalar upper = weights.get(openingCount - 4).invert();

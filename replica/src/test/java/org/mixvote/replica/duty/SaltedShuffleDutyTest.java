@@ -11,6 +11,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.mixvote.common.Hash;
+import org.mixvote.crypto.elgamal.CiphertextList;
 import org.mixvote.crypto.records.RecordSource;
 import org.mixvote.election.entry.ReadyMessage;
 import org.mixvote.election.entry.ShuffleMessage;
@@ -18,9 +19,12 @@ import org.mixvote.election.entry.TrusteeMessage;
 import org.mixvote.election.participant.TrusteeId;
 import org.mixvote.election.state.cascade.CascadeStatus;
 import org.mixvote.election.testing.ElectionDriver;
+import org.mixvote.election.testing.PlaceholderMessages;
 import org.mixvote.election.testing.TestElection;
+import org.mixvote.election.verification.BlobRecords;
 import org.mixvote.election.verification.Misconduct;
 import org.mixvote.election.verification.TranscriptReport;
+import org.mixvote.tlog.blob.BlobReference;
 import org.mixvote.tlog.blob.MemoryBlob;
 import org.mixvote.tlog.blob.StoredBlob;
 import org.mixvote.trustee.Trustee;
@@ -208,6 +212,66 @@ class SaltedShuffleDutyTest extends TrusteeFixture {
 
     assertThat(awaitAlarm(MIXER)).isEqualTo("trustee.recomputation");
     assertThat(interceptor.uploads).hasSize(uploadCount.get());
+  }
+
+  /** Two colluders log the same list, and a fault changes the mixer's second shuffle of it. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void secondOutputForTheInputOfAVoidedShuffleIsNeverSent(boolean isAnnounced) throws Exception {
+    StoredBlob list = voidShuffleOfIdentities();
+    interceptor.inputFault = _ -> CiphertextList.decode(getCascade().getInput());
+    if (isAnnounced) {
+      interceptor.announcedOutput = Optional.of(list.reference());
+    }
+    List<BlobReference> expectedUploads = List.copyOf(interceptor.uploads);
+
+    board.updateLog(
+        driver -> {
+          driver.postReady(MIXERS.get(2));
+          driver.expireLease();
+          if (!isAnnounced) {
+            logPlaceholderShuffle(driver, list);
+          }
+        });
+
+    assertThat(awaitAlarm(MIXER)).isEqualTo("trustee.recomputation");
+    assertThat(interceptor.uploads).hasSameElementsAs(expectedUploads);
+    assertThat(interceptor.earlySends).isEmpty();
+  }
+
+  /**
+   * Runs one real mixer, whose logged shuffle of the returned list is voided. It then holds a lease
+   * of the cascade's input, and has uploaded that shuffle.
+   */
+  private StoredBlob voidShuffleOfIdentities() throws Exception {
+    board.updateLog(ElectionDriver::completeCeremony);
+    interceptor.isWithheld = ReadyMessage.class::isInstance;
+    startTrustee(MIXER);
+    runVoting();
+    StoredBlob list =
+        board.storeBlob(BlobRecords.toBlob(CiphertextList.allocate(BALLOT_COUNT).toRecords()));
+    board.updateLog(
+        driver -> {
+          driver.postReady(MIXERS.get(1));
+          logPlaceholderShuffle(driver, list);
+        });
+    interceptor.isWithheld =
+        message -> message instanceof ShuffleMessage shuffle && shuffle.attempt() > 1;
+    waitUntil(() -> getCascade().findShuffle(MIXER).isPresent());
+    board.updateLog(
+        driver -> driver.decideReview(driver.getCascade().getShuffles().getFirst(), false));
+    waitUntil(() -> interceptor.getMessages(ShuffleMessage.class).size() == 2);
+    return list;
+  }
+
+  /** The proof cannot be downloaded, so the mixer has no finding that could raise an alarm. */
+  private void logPlaceholderShuffle(ElectionDriver driver, StoredBlob output) {
+    ShuffleMessage placeholder =
+        new PlaceholderMessages(election).createShuffle(driver.getLease(), BALLOT_COUNT);
+    driver.postMessage(
+        driver.getLease().holder(),
+        new ShuffleMessage(
+            1, placeholder.inputHash(), output, placeholder.reply(), placeholder.proof()));
   }
 
   private TrusteeMessage loseBlobs(TrusteeMessage message) {
