@@ -11,9 +11,9 @@ import java.util.TreeSet;
 import java.util.function.ToDoubleFunction;
 
 /**
- * Orders the connections that await their handshake: by priority, newcomers and watchers then by
- * {@link NetworkScore}, and last the newest first. Under overload the served ones are therefore
- * fast, and the others cost nothing until they time out.
+ * Orders the connections that await their handshake: by priority, newcomers then by {@link
+ * NetworkScore}, and last the newest first. Under overload the served ones are therefore fast, and
+ * the others cost nothing until they time out.
  *
  * <p>A network is frequent if it had two of the last 2,048 turns. Frequent networks share a quarter
  * of the turns, in round-robin order. That bounds a flood, and still serves a carrier's NAT. Not
@@ -92,7 +92,8 @@ final class HandshakeQueue<T> {
       entries.put(item, new Entry<>(item, client, rank, isResumption, 0, addedCount++));
       getLane(rank).frequentItems.addItem(client, item);
     } else {
-      double score = priority.hasBegun() ? 0 : scorer.applyAsDouble(client);
+      // A score would exclude a voter at a watcher's address from all replicas for minutes.
+      double score = priority == Priority.NEWCOMER ? scorer.applyAsDouble(client) : 0;
       Entry<T> entry = new Entry<>(item, client, priority, isResumption, score, addedCount++);
       entries.put(item, entry);
       getLane(priority).rareEntries.add(entry);
@@ -114,12 +115,17 @@ final class HandshakeQueue<T> {
     return getLane(priority).rareEntries.size() + getLane(priority).frequentItems.countItems();
   }
 
+  /** Tells whether a newcomer waits whose network is not frequent. */
+  boolean hasRareNewcomers() {
+    return !newcomers.rareEntries.isEmpty();
+  }
+
   /**
-   * Returns the score from which an item would wait behind {@code count} others of its priority, or
-   * 1. It omits frequent networks, which delay the others only by their quarter.
+   * Returns the score from which a newcomer would wait behind {@code count} others, or 1. It omits
+   * frequent networks, which delay the others only by their quarter.
    */
-  double findCutoffScore(Priority priority, int count) {
-    SequencedSet<Entry<T>> rareEntries = getLane(priority).rareEntries;
+  double findCutoffScore(int count) {
+    SequencedSet<Entry<T>> rareEntries = newcomers.rareEntries;
     return rareEntries.size() < count
         ? 1
         : rareEntries.stream().skip(count - 1L).findFirst().orElseThrow().score();

@@ -26,7 +26,7 @@ final class HandshakeScheduler {
   /** Watchers may spend the unused share of this much time at once. */
   private static final long WATCHER_BURST_NANOS = Duration.ofMillis(200).toNanos();
 
-  /** A queue that has not been empty for this long is an overload, and no longer a burst. */
+  /** Newcomers that have been waiting without a gap for this long are an overload, not a burst. */
   static final Duration BURST_DURATION = Duration.ofSeconds(1);
 
   /** About a quarter of a second of newcomers, so that the loop never lacks one. */
@@ -40,9 +40,8 @@ final class HandshakeScheduler {
   private long timerNanos;
   private boolean isScheduled;
   private long nextWatcherNanos;
-  private long queueStartNanos;
+  private long newcomerBacklogStartNanos;
   private volatile double newcomerCutoffScore = 1;
-  private volatile double watcherCutoffScore = 1;
 
   HandshakeScheduler(
       ScheduledExecutorService eventLoop,
@@ -61,32 +60,33 @@ final class HandshakeScheduler {
 
   /** See {@link HandshakeQueue#addItem}. */
   void addHandshake(Runnable handshake, ClientId client, Priority priority, boolean isResumption) {
-    if (queue.isEmpty()) {
-      queueStartNanos = nanoClock.getAsLong();
+    if (!queue.hasRareNewcomers()) {
+      newcomerBacklogStartNanos = nanoClock.getAsLong();
     }
     queue.addItem(handshake, client, priority, isResumption);
-    publishCutoffScores();
+    publishCutoffScore();
     scheduleSlice();
   }
 
   void removeHandshake(Runnable handshake) {
     queue.removeItem(handshake);
-    publishCutoffScores();
+    publishCutoffScore();
   }
 
   /**
    * Returns the {@link NetworkScore} from which a newcomer or a watcher has no prospect of a turn,
-   * or 1 without an overload. Thread-safe.
+   * or 1 without an overload. Watchers alone cause none, because a voter may have the address of
+   * one. Thread-safe.
    */
   double getCutoffScore(Priority priority) {
-    return priority == Priority.NEWCOMER ? newcomerCutoffScore : watcherCutoffScore;
+    double score = newcomerCutoffScore;
+    return priority == Priority.WATCHER && score < 1 ? 0 : score;
   }
 
-  private void publishCutoffScores() {
-    boolean isOverloaded = nanoClock.getAsLong() - queueStartNanos > BURST_DURATION.toNanos();
-    newcomerCutoffScore = isOverloaded ? queue.findCutoffScore(Priority.NEWCOMER, BACKLOG) : 1;
-    double watcherScore = isOverloaded ? queue.findCutoffScore(Priority.WATCHER, BACKLOG) : 1;
-    watcherCutoffScore = newcomerCutoffScore < 1 ? 0 : watcherScore;
+  private void publishCutoffScore() {
+    boolean isOverloaded =
+        nanoClock.getAsLong() - newcomerBacklogStartNanos > BURST_DURATION.toNanos();
+    newcomerCutoffScore = isOverloaded ? queue.findCutoffScore(BACKLOG) : 1;
   }
 
   /** Unlike a submitted task, a scheduled one lets the loop poll its sockets between slices. */
@@ -124,7 +124,7 @@ final class HandshakeScheduler {
           .ifPresent(entry -> runHandshake(entry, startNanos));
       nowNanos = nanoClock.getAsLong();
     }
-    publishCutoffScores();
+    publishCutoffScore();
     scheduleSlice();
   }
 

@@ -35,7 +35,7 @@ class HandshakeQueueTest {
   }
 
   @Test
-  void scoreOrdersOnlyClientsThatHaveNotBegun() {
+  void scoreOrdersOnlyNewcomers() {
     addItem("early newcomer", Priority.NEWCOMER);
     addItem("late newcomer", Priority.NEWCOMER);
     addItem("early voter", Priority.VOTER);

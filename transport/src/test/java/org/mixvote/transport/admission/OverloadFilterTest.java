@@ -98,10 +98,10 @@ class OverloadFilterTest {
   }
 
   @Test
-  void watchersCauseOnlyTheRefusalOfWatchers() throws IOException {
+  void watchersCauseNoRefusal() throws IOException {
     createOverload(Priority.WATCHER, index -> "network " + index);
 
-    assertThat(isRefused(WATCHER_ADDRESS, "")).isTrue();
+    assertThat(isRefused(WATCHER_ADDRESS, "")).isFalse();
     assertThat(isRefused(NEWCOMER_ADDRESS, "")).isFalse();
   }
 
