@@ -227,3 +227,9 @@ CPU is from 20 s of one saturated replica, times seven, for each completed cast.
 | Statements, receipts and status | 0.57 | 0.66 |
 | GC, JIT and the rest | 0.13 | 0.57 |
 | **Total** | **3.3** | **4.6** |
+
+## Two small clusters
+
+**Questions.** Does the release's build keep 80% of the capacity of seven 2-core replicas at twice that load: at a step, after an outage, after a restart and with the old page?
+And does it still meet the failover and slow-replica goals on 8-core replicas? One machine cannot say: its one replica has no peers, and other work changed its speed by a factor of two within a run.
+The first needs about 55 vCPUs for 25 minutes, the second about 120 for 15. 10,000 voters a second need over 220, which the remaining 52 core-hours do not allow beside these.

@@ -135,6 +135,9 @@ final class HandshakeScheduler {
       long creditNanos = Math.min(startNanos - nextWatcherNanos, WATCHER_BURST_NANOS);
       nextWatcherNanos = startNanos - creditNanos + WATCHER_TIME_DIVISOR * durationNanos;
     } else if (entry.priority() == Priority.NEWCOMER) {
+      if (newcomerCutoffScore < 1) {
+        pacer.recordOverloadHandshake(durationNanos);
+      }
       pacer.recordNewcomer(startNanos);
     } else if (entry.priority() == Priority.VOTER && entry.isResumption()) {
       pacer.recordResumption(durationNanos);
