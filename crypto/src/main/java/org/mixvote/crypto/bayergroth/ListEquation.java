@@ -10,6 +10,10 @@ import org.mixvote.math.ScalarArray;
 /**
  * The terms of {@code list.sum}: {@code sum (s_i·w'_i - inputWeight·x^i·w_i) = expectedSum}, where
  * block k of {@code s} is {@code blockWeights[k]·kF}.
+ *
+ * @param blockWeights {@code f} of section 6
+ * @param inputWeight {@code v·U}
+ * @param expectedSum {@code S}
  */
 record ListEquation(
     ProofDimensions dimensions,

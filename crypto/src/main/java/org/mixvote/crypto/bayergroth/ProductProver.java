@@ -26,21 +26,21 @@ final class ProductProver {
     n = context.parameters().dimensions().getColumnCount();
   }
 
-  /** Proves the product of all elements of the rows {@code d}. */
-  void prove(List<ScalarArray> d, List<Scalar> rD) {
-    List<ScalarArray> p = computeRowProducts(d);
+  /** Proves the product of all elements of {@code rowsD}, the rows {@code D_k}. */
+  void prove(List<ScalarArray> rowsD, List<Scalar> rD) {
+    List<ScalarArray> p = computeRowProducts(rowsD);
     List<Scalar> rP = context.deriveNonces("rP", m);
     rP.set(0, rD.getFirst());
     if (m > 1) {
-      proveHadamard(d, rD, p, rP);
+      proveHadamard(rowsD, rD, p, rP);
     }
     proveSingleValue(p.getLast(), rP.getLast());
   }
 
   /** Returns {@code P_k = P_(k-1)∘D_k}, with one parallel loop over the columns. */
-  private List<ScalarArray> computeRowProducts(List<ScalarArray> d) {
+  private List<ScalarArray> computeRowProducts(List<ScalarArray> rowsD) {
     List<ScalarArray> p = Vectors.allocateRows(m, n);
-    p.getFirst().copyFrom(d.getFirst());
+    p.getFirst().copyFrom(rowsD.getFirst());
     Parallelism.forEachRange(
         n,
         MINIMUM_COLUMNS_PER_RANGE,
@@ -48,7 +48,7 @@ final class ProductProver {
           for (int k = 1; k < m; k++) {
             p.get(k)
                 .slice(from, to)
-                .setProducts(p.get(k - 1).slice(from, to), d.get(k).slice(from, to));
+                .setProducts(p.get(k - 1).slice(from, to), rowsD.get(k).slice(from, to));
           }
         });
     return p;
@@ -56,12 +56,12 @@ final class ProductProver {
 
   /** Overwrites all rows of {@code p} but the last. */
   private void proveHadamard(
-      List<ScalarArray> d, List<Scalar> rD, List<ScalarArray> p, List<Scalar> rP) {
+      List<ScalarArray> rowsD, List<Scalar> rD, List<ScalarArray> p, List<Scalar> rP) {
     writer.writePoints(context.getKey().commitRows(p.subList(1, m), rP.subList(1, m)));
     List<Scalar> lambda = Vectors.listPowers(writer.deriveChallenge("lambda"), m);
     Scalar omega = writer.deriveChallenge("omega");
 
-    List<ScalarArray> left = new ArrayList<>(d);
+    List<ScalarArray> left = new ArrayList<>(rowsD);
     List<Scalar> rLeft = new ArrayList<>(rD);
     left.set(0, masks.left.values());
     rLeft.set(0, masks.left.randomness());
@@ -85,10 +85,11 @@ final class ProductProver {
       List<Scalar> rRight,
       Scalar omega) {
     writer.writePoints(List.of(masks.left.commitment(), masks.right.commitment()));
-    ScalarArray z = DiagonalSums.computeSums(left, right, Vectors.computeColumnWeights(omega, n));
+    ScalarArray valuesZ =
+        DiagonalSums.computeSums(left, right, Vectors.computeColumnWeights(omega, n));
     List<Scalar> rZ = context.deriveNonces("rZ", 2 * m + 1);
     rZ.set(m + 1, Scalar.ZERO);
-    List<Point> cZ = new ArrayList<>(context.getKey().commitEach(z, rZ));
+    List<Point> cZ = new ArrayList<>(context.getKey().commitEach(valuesZ, rZ));
     cZ.remove(m + 1);
     writer.writePoints(cZ);
 
@@ -102,15 +103,16 @@ final class ProductProver {
         Vectors.combineScalars(e, rZ));
   }
 
-  private void proveSingleValue(ScalarArray v, Scalar randomness) {
-    ScalarArray q = v.computePrefixProducts();
+  /** {@code randomness} is {@code rP_(m-1)}. */
+  private void proveSingleValue(ScalarArray rowV, Scalar randomness) {
+    ScalarArray rowQ = rowV.computePrefixProducts();
     ScalarArray d = masks.d.values();
     ScalarArray linearTerms =
         masks
             .delta
             .slice(1, n)
-            .subtract(v.slice(1, n).multiply(masks.delta.slice(0, n - 1)))
-            .subtract(q.slice(0, n - 1).multiply(d.slice(1, n)));
+            .subtract(rowV.slice(1, n).multiply(masks.delta.slice(0, n - 1)))
+            .subtract(rowQ.slice(0, n - 1).multiply(d.slice(1, n)));
     Scalar rV2 = context.deriveNonces("rV2", 1).getFirst();
     writer.writePoints(
         List.of(
@@ -119,8 +121,8 @@ final class ProductProver {
             context.getKey().commit(linearTerms, rV2)));
 
     Scalar t = writer.deriveChallenge("t");
-    writer.writeVector(d.addScaled(t, v));
-    writer.writeVector(masks.delta.addScaled(t, q).slice(1, n - 1));
+    writer.writeVector(d.addScaled(t, rowV));
+    writer.writeVector(masks.delta.addScaled(t, rowQ).slice(1, n - 1));
     writer.writeScalars(
         masks.d.randomness().add(t.multiply(randomness)),
         masks.constantTerms.randomness().add(t.multiply(rV2)));
