@@ -81,6 +81,7 @@ Each file records one decision or one bug, with its numbers, failures and wrong 
 - [Review of sending ahead of a lease](decisions/review-early-release.md)
 - [Review of the changes for the national size](decisions/review-national-size.md)
 - [Review of orders, roll changes and collected statements](decisions/review-orders-and-statements.md)
+- [Review of the last changes before release 0.3.0](decisions/review-release.md)
 - [Roll changes in bulk, and court orders](decisions/roll-changes-and-court-orders.md)
 - [The second verifier streams, and merges nothing](decisions/second-verifier-streaming.md)
 - [The second verifier on 32 threads, and at 2^26 voters](decisions/second-verifier-threads.md)
