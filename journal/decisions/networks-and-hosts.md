@@ -44,3 +44,30 @@ A first version made a node with a future tick report "not ready" to its peers, 
 `/readyz`, `status` and an alert report it. The audits do not compare the board's time with their own clock.
 
 A manifest of 3.3 MB gave a result of 7.4 MB, above the reader's 4 MiB. The draft and the page's `election.json` (1 MiB in `page verify`) had the same fault.
+
+## Second pass, before release 0.3.0
+
+The six scripts still passed. Then both verifiers ran against 31 behaviours of a mock mirror, and 15 combinations of names, TLS and proxies.
+
+| Case | Before | Now |
+| --- | --- | --- |
+| A cache holds a 404 or a truncated body | Both failed; the second verifier also at a single 403 | One more request, with `no-cache` |
+| A tile, bundle or checkpoint is cut off without a length, or replaced by a login page | `FAILED log` or `FAILED checkpoint` | `FAILED read`; the JSON report's rule is unchanged |
+| A truncated manifest | `manifest.election_id`, as for another election | `file.unavailable`. `status`, `vote` and `init --from` use the same check |
+| The first address accepts connections, and closes them or stays silent | The second verifier never left it. By reading, the Java race selected it again | It is tried last. A silent one costs one timeout: 30 s in Java, 60 s in the second verifier |
+| 12 KB of response headers; a space or a vertical bar in `Location`; `HTTP://` | Java failed | Accepted |
+| A password or a query in the URL | Not sent, and printed in the report | Refused |
+| 429 in `page verify`, by reading | Failed | Retried |
+
+The revalidation belongs to the file, not to the retrier: one call reads several partial tiles, and used up its single retry on the first.
+Sending `no-cache` for all files after one failure was rejected, because a follower's deleted partial tiles would turn the mirror's cache off.
+Refusing `Content-Type: text/html` was rejected, because a server may give that type to any file without an extension.
+
+Four replicas and two mixers named like `Vote_Replica_1.` and `vote_mixer.0`, each replica with two dead addresses, finished an election while one replica moved to
+another address and was needed for the quorum. `audit --follow` and `archive --follow` read only that replica, and three runs of `archive` read a running one's directory.
+
+`variants` wrote 296 forms of the voter list, roll-change list, election file, translation file, addresses file and both workload files. None was misread.
+A comment in a workload's JSON gave only "invalid syntax", and is now named.
+
+Left as it is: a 404 that outlasts the revalidation fails an audit without `--follow`; commands that query replicas and `page verify` name a redirect's target
+and do not follow it; Node.js refuses a host whose last label is a number, such as `web.1`; nginx resolves a status mirror's replicas only at a start or reload.
