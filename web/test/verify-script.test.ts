@@ -34,7 +34,7 @@ test("./verify reads from a mirror only if SSL_CERT_FILE names its issuer", asyn
   await createCertificate(directory);
   const server = createServer(
     { pfx: await readFile(join(directory, "key.p12")), passphrase: PASSPHRASE },
-    (_request, response) => response.end("another election's manifest"),
+    (_request, response) => response.end('{"title":"another election"}'),
   ).listen(0, "127.0.0.1");
   context.after(() => server.close().closeAllConnections());
   let requestCount = 0;
