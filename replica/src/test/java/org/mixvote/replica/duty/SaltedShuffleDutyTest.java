@@ -102,6 +102,10 @@ class SaltedShuffleDutyTest extends TrusteeFixture {
     assertThat(sent.inputHash()).isEqualTo(getCascade().getInput().getHash());
     assertThat(interceptor.uploads)
         .containsOnly(sent.output().reference(), sent.reply().reference());
+    // The entry names the lease's input whatever was shuffled, so only the verdicts can tell.
+    interceptor.isWithheld = _ -> false;
+    waitUntil(() -> getCascade().findShuffle(MIXER).filter(own -> !own.isPending()).isPresent());
+    assertThat(getCascade().getStatus(MIXER)).isEqualTo(CascadeStatus.ACCEPTED);
   }
 
   @Test
