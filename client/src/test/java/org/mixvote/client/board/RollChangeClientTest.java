@@ -10,13 +10,17 @@ import java.io.IOException;
 import java.net.URI;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.Collections;
 import java.util.List;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.Function;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import org.mixvote.client.board.RollChangeClient.Result;
+import org.mixvote.common.ByteReader;
 import org.mixvote.election.entry.RevocationReason;
 import org.mixvote.election.json.Json;
 import org.mixvote.election.state.rejection.RejectionCode;
@@ -26,7 +30,7 @@ import org.mixvote.tlog.checkpoint.Receipt;
 import org.mixvote.tlog.merkle.MerkleHash;
 import org.mixvote.transport.VertxFactory;
 
-/** Each mock replica gives one fixed answer, and names replica 2 as the leader. */
+/** Each mock replica names replica 2 as the leader. */
 @Timeout(120)
 class RollChangeClientTest {
   private static final TestElection ELECTION = new TestElection(4, 1, 2);
@@ -73,10 +77,38 @@ class RollChangeClientTest {
         .hasMessageContaining("got 1 replica URLs, expected at least 2");
   }
 
+  @Test
+  @ExpectedToFail(
+      value = "No state rule keeps a later entry of a run from overtaking an earlier one",
+      withExceptions = AssertionError.class)
+  void runIsLoggedInRollIndexOrderAlthoughItsFirstEntryIsDelayed() throws IOException {
+    List<byte[]> entries =
+        List.of(ENTRY, ELECTION.createRevocation(1, 0, RevocationReason.PAPER).toEntry());
+    List<byte[]> loggedEntries = new CopyOnWriteArrayList<>();
+    AtomicBoolean hasDelayedEntry = new AtomicBoolean();
+    Function<byte[], RollChangeReply.Result> logEntry =
+        entry -> {
+          if (!hasDelayedEntry.getAndSet(true)) {
+            return OVERLOADED;
+          }
+          loggedEntries.add(entry);
+          return createReceipt(entry);
+        };
+    List<URI> urls =
+        IntStream.range(0, 4).mapToObj(index -> startReplica(index, logEntry)).toList();
+
+    try (RollChangeClient client =
+        new RollChangeClient(vertx, ELECTION.getManifest(), urls, Duration.ZERO)) {
+      client.submitEntries(entries, (_, _) -> {});
+    }
+
+    assertThat(loggedEntries).containsExactlyElementsOf(entries);
+  }
+
   private Result submitEntry(RollChangeReply.Result... answers) throws IOException {
     List<URI> urls =
         IntStream.range(0, answers.length)
-            .mapToObj(index -> startReplica(index, answers[index]))
+            .mapToObj(index -> startReplica(index, _ -> answers[index]))
             .toList();
     List<Result> results = new ArrayList<>();
     try (RollChangeClient client =
@@ -87,7 +119,7 @@ class RollChangeClientTest {
     return results.getFirst();
   }
 
-  private URI startReplica(int index, RollChangeReply.Result answer) {
+  private URI startReplica(int index, Function<byte[], RollChangeReply.Result> answerEntry) {
     int port =
         vertx
             .createHttpServer()
@@ -97,10 +129,14 @@ class RollChangeClientTest {
                         .body()
                         .onSuccess(
                             body -> {
-                              int entryCount = body.getInt(0);
-                              RollChangeReply reply =
-                                  new RollChangeReply(
-                                      index, 2, Collections.nCopies(entryCount, answer));
+                              List<RollChangeReply.Result> results =
+                                  new ByteReader(body.getBytes())
+                                      .readList(
+                                          RollChangeReply.MAXIMUM_ENTRY_COUNT,
+                                          reader ->
+                                              answerEntry.apply(
+                                                  reader.readSizedBytes(body.length())));
+                              RollChangeReply reply = new RollChangeReply(index, 2, results);
                               request.response().end(Buffer.buffer(Json.encode(reply)));
                             }))
             .listen(0, "127.0.0.1")
