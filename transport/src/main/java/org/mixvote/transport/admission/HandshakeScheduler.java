@@ -135,9 +135,6 @@ final class HandshakeScheduler {
       long creditNanos = Math.min(startNanos - nextWatcherNanos, WATCHER_BURST_NANOS);
       nextWatcherNanos = startNanos - creditNanos + WATCHER_TIME_DIVISOR * durationNanos;
     } else if (entry.priority() == Priority.NEWCOMER) {
-      if (newcomerCutoffScore < 1) {
-        pacer.recordOverloadHandshake(durationNanos);
-      }
       pacer.recordNewcomer(startNanos);
     } else if (entry.priority() == Priority.VOTER && entry.isResumption()) {
       pacer.recordResumption(durationNanos);

@@ -14,8 +14,7 @@ import org.slf4j.LoggerFactory;
  * <p>The limit is the higher of two rates. The measured one is a sustained rate of newcomers,
  * divided by the utilization of the processors, so it follows any mix of voters, watchers and
  * checkers. The estimated one covers a step from a low load. It takes a voter's cost as a multiple
- * of a resumed handshake's. There is no limit until voters have resumed sessions, or newcomers have
- * overloaded the loop.
+ * of a resumed handshake's, and there is no limit until voters have resumed sessions.
  */
 final class NewcomerPacer {
   private static final Logger LOGGER = LoggerFactory.getLogger(NewcomerPacer.class);
@@ -64,7 +63,6 @@ final class NewcomerPacer {
   private double utilization;
   private double measuredRate;
   private double handshakeNanos;
-  private boolean hasResumption;
   private long nextNewcomerNanos;
 
   /** {@code utilizationMeter} returns the processors' utilization since its last call. */
@@ -87,21 +85,6 @@ final class NewcomerPacer {
 
   /** Records the first flight of a returning voter's resumed handshake. */
   void recordResumption(long durationNanos) {
-    hasResumption = true;
-    updateEstimate(durationNanos);
-  }
-
-  /**
-   * Records the first flight of a newcomer's handshake during an overload. After a restart no
-   * session can be resumed, so these provide the estimate until one is.
-   */
-  void recordOverloadHandshake(long durationNanos) {
-    if (!hasResumption) {
-      updateEstimate(durationNanos);
-    }
-  }
-
-  private void updateEstimate(long durationNanos) {
     double step = durationNanos > handshakeNanos ? ESTIMATE_INCREASE : ESTIMATE_DECREASE;
     handshakeNanos = Math.max(MINIMUM_HANDSHAKE_NANOS, handshakeNanos * step);
   }

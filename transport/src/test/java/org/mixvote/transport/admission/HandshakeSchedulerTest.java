@@ -9,7 +9,6 @@ import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
-import org.junit.jupiter.params.provider.ValueSource;
 
 /** Checks, in simulated time, which backlogs count as an overload. */
 class HandshakeSchedulerTest {
@@ -20,7 +19,6 @@ class HandshakeSchedulerTest {
   private final List<String> servedNetworks = new ArrayList<>();
   private final HandshakeScheduler scheduler;
   private int networkCount;
-  private int handshakeMillis;
 
   HandshakeSchedulerTest() {
     loop.freezeTime();
@@ -68,30 +66,6 @@ class HandshakeSchedulerTest {
     assertThat(scheduler.getCutoffScore(Priority.NEWCOMER)).isEqualTo(1);
   }
 
-  /** Each handshake takes 1 ms, so all of them fit into the 2 s unless they are paced. */
-  @ParameterizedTest
-  @ValueSource(booleans = {false, true})
-  void onlyAnOverloadPacesNewcomersBeforeTheFirstResumption(boolean isOverload) {
-    handshakeMillis = 1;
-    addHandshakes(BACKLOG_COUNT, Priority.NEWCOMER);
-    if (isOverload) {
-      exceedBurstDuration();
-      addHandshakes(BACKLOG_COUNT, Priority.NEWCOMER);
-    }
-
-    long endNanos = loop.eventLoop().ticker().nanoTime() + TimeUnit.SECONDS.toNanos(2);
-    while (loop.eventLoop().ticker().nanoTime() < endNanos) {
-      loop.runPendingTasks();
-      loop.advanceTimeBy(100, TimeUnit.MICROSECONDS);
-    }
-
-    if (isOverload) {
-      assertThat(servedNetworks).hasSizeBetween(BACKLOG_COUNT / 2, 3 * BACKLOG_COUNT / 2);
-    } else {
-      assertThat(servedNetworks).hasSize(BACKLOG_COUNT);
-    }
-  }
-
   private void createBacklog(Priority priority) {
     addHandshakes(BACKLOG_COUNT, priority);
     exceedBurstDuration();
@@ -109,10 +83,7 @@ class HandshakeSchedulerTest {
 
   private void addHandshake(String network, Priority priority) {
     scheduler.addHandshake(
-        () -> {
-          servedNetworks.add(network);
-          loop.advanceTimeBy(handshakeMillis, TimeUnit.MILLISECONDS);
-        },
+        () -> servedNetworks.add(network),
         ClientId.ofName(network),
         priority,
         /* isResumption= */ false);

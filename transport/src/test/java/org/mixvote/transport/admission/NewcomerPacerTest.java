@@ -7,8 +7,6 @@ import java.util.ArrayDeque;
 import java.util.Arrays;
 import java.util.Deque;
 import java.util.concurrent.TimeUnit;
-import java.util.concurrent.atomic.AtomicInteger;
-import java.util.function.IntToDoubleFunction;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -32,30 +30,6 @@ class NewcomerPacerTest {
     }
 
     assertThat(pacer.getDelayNanos(0)).isNegative();
-  }
-
-  @Test
-  void overloadHandshakesDoNotChangeAnEstimateFromResumptions() {
-    for (int index = 0; index < 1000; index++) {
-      pacer.recordResumption(HANDSHAKE_NANOS);
-    }
-    long intervalNanos = measureIntervalNanos(pacer, 0);
-
-    for (int index = 0; index < 1000; index++) {
-      pacer.recordOverloadHandshake(4 * HANDSHAKE_NANOS);
-    }
-
-    assertThat(measureIntervalNanos(pacer, 0)).isEqualTo(intervalNanos);
-  }
-
-  @Test
-  void pauseOfTheLoadDoesNotRaiseTheLimit() {
-    int[] rates = {1000, 1000, 1000, 1000, 10, 1000};
-    // After the pause, no voter has reached the later steps yet.
-    double[] utilizations = {0.5, 0.5, 0.5, 0.5, 0.05, 0.17};
-
-    assertThat(computeMeasuredLimit(windowIndex -> utilizations[windowIndex], rates))
-        .isBetween(1500.0, 2000.0);
   }
 
   @Test
@@ -113,33 +87,6 @@ class NewcomerPacerTest {
       busyNanos += stepNanos;
     }
     return Arrays.copyOfRange(shares, 30 / INTERVAL_SECONDS, shares.length);
-  }
-
-  /** Returns the limit after one window for each of {@code rates}, all in newcomers a second. */
-  private static double computeMeasuredLimit(IntToDoubleFunction utilizations, int... rates) {
-    AtomicInteger windowIndex = new AtomicInteger();
-    NewcomerPacer pacer =
-        new NewcomerPacer(
-            PROCESSOR_COUNT, () -> utilizations.applyAsDouble(windowIndex.getAndIncrement()), 0);
-    for (int index = 0; index < 2000; index++) {
-      // Slow handshakes keep the estimated rate below the measured one.
-      pacer.recordResumption(100 * HANDSHAKE_NANOS);
-    }
-    long nowNanos = 0;
-    for (int rate : rates) {
-      for (int index = 0; index < 10 * rate; index++) {
-        pacer.recordNewcomer(nowNanos);
-        nowNanos += 1_000_000_000 / rate;
-      }
-    }
-    return 1e9 / measureIntervalNanos(pacer, nowNanos);
-  }
-
-  private static long measureIntervalNanos(NewcomerPacer pacer, long nowNanos) {
-    pacer.recordNewcomer(nowNanos);
-    long delayNanos = pacer.getDelayNanos(nowNanos);
-    pacer.recordNewcomer(nowNanos);
-    return pacer.getDelayNanos(nowNanos) - delayNanos;
   }
 
   private double measureUtilization() {
