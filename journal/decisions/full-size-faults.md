@@ -81,7 +81,9 @@ In the cascade, the median mixer computed for 62% of its cores' time, spent 7% i
 
 **What stands in the way.** Cores, on these machines. On family 26 the faults would cost about 80 s (calculated), so 300 s also needs a count of 220 s without faults.
 
-**Not tried.** A replica could close its run as soon as another logs a negative verdict, which would have saved about 25 s. A faulty replica could then force every run to one step, at a cost that is not measured.
-Replicas could send ahead of their leases, as mixers do.
+**Built afterwards, and not measured at this size.** A replica closes its run as soon as another logs a negative verdict, which would have saved up to 25 s. A replica that has rejected an accepted shuffle is ignored,
+so it cannot force every run to one step.
+
+**Not tried.** Replicas could send ahead of their leases, as mixers do.
 
 **Not measured.** What re-encrypting in the order of arrival gains by itself. No count without faults has run since, and none on the processors of the earlier runs with AVX-512.

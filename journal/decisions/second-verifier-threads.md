@@ -59,3 +59,8 @@ Parts were run alone at that size with Node.js 20; a whole election was not.
 The page needed no change: it reads 9 digits and uses no 32-bit operator on an index. A test votes as number 67,108,863.
 
 The import cycle in `web/src/verifier` was already broken. A planted type-only import failed oxlint's `import/no-cycle`, which `./test lint` runs.
+
+## 4,000,000 voters
+
+An `ElectionBenchmark` archive with 8 shuffles was verified once at `d403a9e4`, under `SCHED_IDLE` beside fault scenarios and builds: 1,809 s, 22,917 CPU seconds and 9.1 GiB. The log took 234 s.
+Five times that CPU time, which overstates the log and the decryption, is 32 hours, or 60 minutes of 32 vCPUs. A run with 40 shuffles was stopped after 7 minutes, because it slowed the fault scenarios beside it.
