@@ -26,6 +26,7 @@ import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import org.mixvote.audit.AuditReport;
 import org.mixvote.client.archive.ArchiveWriter;
 import org.mixvote.client.board.BoardSource;
@@ -157,6 +158,23 @@ class ArchiveFollowerTest {
         .startsWith("audit.unfinished");
 
     followOrigin();
+
+    assertMirrorIsVerified();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "The manifest is read from a source before the first update, without a retry",
+      withExceptions = IOException.class)
+  void followerThatRestartsDuringAnOutageResumes() throws IOException {
+    followOrigin();
+    Path offlineDirectory = Files.move(origin.directory, directory.resolve("offline"));
+
+    followOrigin(
+        () -> {
+          Files.move(offlineDirectory, origin.directory);
+          publishAfter(() -> run.finishElection(TALLY));
+        });
 
     assertMirrorIsVerified();
   }
