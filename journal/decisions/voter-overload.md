@@ -4,7 +4,7 @@
 
 **Method.** `benchmarks/browser-load` on loopback, with one replica on 2 cores that stood for all seven (`--target-replica`), 20,000 descriptors and think times of 13 s.
 Its election had one replica, so the peers' work and the collected statements are missing. Each figure is one run on a shared machine whose speed varied by up to a half.
-All acknowledged ballots were at their receipts' indexes. [A later part](#on-separate-machines) has the goals on separate machines, and [the last](#a-third-cluster) their current verdicts.
+All acknowledged ballots were at their receipts' indexes. [A later part](#on-separate-machines) has the goals on separate machines, and [the last](#two-small-clusters) their current verdicts.
 
 ## Where a voter's CPU goes
 
@@ -228,8 +228,65 @@ CPU is from 20 s of one saturated replica, times seven, for each completed cast.
 | GC, JIT and the rest | 0.13 | 0.57 |
 | **Total** | **3.3** | **4.6** |
 
+## Two faults of the cutoff
+
+A backlog of watchers started the cutoff, so all replicas reset the same networks, and with them any voter at those addresses, for minutes. It also used up the newcomers' burst allowance.
+Now only newcomers start it, and watchers are served newest first. Such a voter still shares the watchers' twentieth of the time, but each attempt has a new chance. A waiting watcher now holds its socket until the timeout.
+
+- Preferring connections without a session ticket was rejected by reasoning: a refused watcher loses its ticket, so watchers would fill that class too.
+- The cost for voters is **unmeasured.** With 12,000 watchers at four times the poll rate, 469 of 9,000 sign-ins showed an error before and 1,341 after, and nobody gave up. But the machine was saturated for half of the first run and all of the second.
+
+## Two pacer changes, both reverted
+
+One replica on 2 cores with a capacity of about 800 was restarted, and got 1,400 voters a second for 90 s. Other work kept 11 to 32 of the machine's cores busy. One run each.
+
+| Pacer | Casts | Cast p99 | Casts that showed an error |
+| --- | --- | --- | --- |
+| Shipped: no limit before the first resumption | 66,025 | 30 s | 1,802; nobody gave up |
+| Estimate from newcomers' handshakes during an overload (`3543a2c4`), two runs | 36,489 and 47,247 | 0.2 and 1.3 s | 0 |
+| That, and the mean of four windows in place of their minimum below saturation | 63,918 | 0.2 s | 0 |
+
+- **A restart is slow because of the compiler and the refusals.** C2 took 0.4 to 0.7 cores for the first 40 s, and the acceptor 0.3 to 0.4 at 14,000 refusals a second. Pacing removes the wave, but frees no CPU.
+- **The mean failed on separate machines.** After a pause, earlier windows were divided by the utilization of an idle replica, which gave limits of 285 newcomers a second for each loop, against a capacity of about 72. Capping it at the last window still gave 166. The simulations had no pause.
+- **`CpuMeter` reads the whole machine.** A replica that is pinned to some cores of a busy host counts as saturated: it used 1.2 to 1.5 of its 2 cores beside a backlog. This lowers the second row, and is not fixed.
+
 ## Two small clusters
 
 **Questions.** Does the release's build keep 80% of the capacity of seven 2-core replicas at twice that load: at a step, after an outage, after a restart and with the old page?
 And does it still meet the failover and slow-replica goals on 8-core replicas? One machine cannot say: its one replica has no peers, and other work changed its speed by a factor of two within a run.
 The first needs about 55 vCPUs for 25 minutes, the second about 120 for 15. 10,000 voters a second need over 220, which the remaining 52 core-hours do not allow beside these.
+
+**Method.** 52 vCPUs for 33 minutes, and 112, later 88, for 13: 51 core-hours. Round trips took 40 ms, replicas had 1 Gbit/s, and nginx served the page. Each figure is one run. Both logs passed the check, with 856,313 and 1,413,350 acknowledged ballots.
+The 2-core replicas carried 800 voters a second with a cast p99 of 0.6 s, and completed 1,000 for 25 s while they refused some. Percentages are of 1,000, as on cluster 3.
+
+**No 2-core run had the shipped pacer,** because the two changes were judged by these runs, and no budget was left to repeat them. The 8-core runs are of `d5f5364f`.
+
+| 2-core replicas, 2,000 offered for 120 s | Pacer | Casts a second: mean; worst 5 s | Cast p99 | Verdict |
+| --- | --- | --- | --- | --- |
+| Step | Both changes | 952; 369 | 4.9 s | **Missed.** After the excess, the cast p99 was under 1 s in 35 s, and sign-ins were normal in 90 s |
+| Step, 4 minutes after a restart | Both, the mean capped | 769; 435 | 5.1 s | **Missed:** 40 and 100 s |
+| After 60 s of suspension, 3 minutes after a restart | `3543a2c4` | 388; 180 for 30 s, then 628; 488 | 5.5 s, after the first 30 s | **Missed.** 976 voters gave up at the cast |
+| From a restart of all replicas | Both, the mean capped | 311; 69, from 30 to 120 s | 6.6 s | No better than cluster 3. About 700 after 170 s |
+| The old page: 1,000 offered, and a capacity of about 425 | Both, the mean capped | 179; 102 | 2.8 s | **Missed:** 42% |
+
+Generators ran out of descriptors in the last three rows, and lagged by up to 130 to 491 ms in all five. In the first step, a saturated replica's 2 cores went to its process (44%), other programs and the kernel, mostly the tunnel (38%), and stolen time (15%).
+
+- **Refusals set the level.** A refused voter makes about 13 connections, half of them for the status poll, so the board resets up to 17,000 a second, and 25,000 with the old page. With few refusals left, the same replicas made 1,200 to 1,300 casts a second.
+  A poll that backs off fully after three failures would save about a fifth (calculated), and delay the recovery from a short loss of the network. It was not built.
+- **The first wave sets the worst 5 s.** The estimate alone, 113 newcomers a second for each loop, is 1,580 for the board. So the shipped pacer probably misses too, by less.
+- **Sign-ins cannot be normal after 10 s.** A refused voter tries for 81 s, so tens of thousands are still trying when the excess ends. Serving them in 10 s needs several times the capacity.
+
+| 8-core replicas | Gave up | p99: sign-in; cast | Largest lag | Verdict |
+| --- | --- | --- | --- | --- |
+| 2,500 a second, 10 s before the faults | 0 | 259; 391 ms | 40 ms | |
+| 5,000, the 25 s before the kill | 0 | 518; 671 ms | 126 ms | |
+| 5,000, the 90 s after the leader, its successor and a page host are killed | In the whole run, 105 at the sign-in, 1 at the cast and 68 at the page, of 634,942 | 56; 29 s | 466 ms | **Missed.** Casts fell to 3,656 a second, and were near 5,000 after 50 s |
+| 2,500 for 120 s; the leader and its successor have 20 disk operations a second | 0 | 1,400; 1,507 ms | 491 ms | **Missed.** The five of six generators that kept up saw 913 to 966 ms; 1,003 to 1,056 ms |
+| 2,500 for 120 s; those two, now followers, have 10 Mbit/s and 200 ms more | 3,969 at the page, on generators without descriptors | 7.8; 6.1 s | 184 ms | **Missed.** The first 90 s, before most of that shortage, had 4.5; 1.7 s |
+
+Generators also ran out of descriptors in the failover, 15,590 times. The partition from the leader was not repeated, nor were 10,000 voters, the watchers, the mirrors and the receipt checks.
+
+- **The pacer throttles a failover.** A dead replica's voters are newcomers at the five others, which adds about 70 a second for each loop to 125 (calculated). One replica's log shows 180 to 192 admitted, at an estimate of about 185, while each had 1.4 to 1.9 idle cores.
+  The cutoff then resets the same networks everywhere, so voters who have signed in wait for a minute. Cluster 1 met this goal on faster machines, with an earlier pacer.
+  The remedy is to let a voter prove its sign-in to another replica before the handshake, for example with session tickets that all replicas accept, or to raise the limit while peers are down. Neither was tried.
+- Replicas with slow disks answered 80,000 casts with status 503, and those voters moved on. Those with 10 Mbit/s repeatedly lost their consensus links after about 20 s.
