@@ -78,6 +78,7 @@ Each file records one decision or one bug, with its numbers, failures and wrong 
 - [Twelve cold JVMs on two cores](decisions/rehearsal-start-up.md)
 - [Keeping the links busy between steps](decisions/relay-overlap.md)
 - [Who sends the chunks of a faulty relay](decisions/relay-substitutes.md)
+- [Reading the Bayer-Groth code beside its specification](decisions/review-bayer-groth-code.md)
 - [Review of sending ahead of a lease](decisions/review-early-release.md)
 - [Review of the changes for the national size](decisions/review-national-size.md)
 - [Review of orders, roll changes and collected statements](decisions/review-orders-and-statements.md)
@@ -253,7 +254,7 @@ Each file records one decision or one bug, with its numbers, failures and wrong 
 - [An expired certificate went unnoticed after the outcome](bugs/operations/expired-certificate-after-the-outcome.md)
 - [A failed passphrase change had changed the passphrase](bugs/operations/failed-passphrase-change.md)
 - [The voting margin counted replicas that were no spares](bugs/operations/false-voting-margin.md)
-- [A node of 0.1.0 shows as unreachable](bugs/operations/first-release-unreachable.md)
+- [A node of 0.1.0 showed only as unreachable](bugs/operations/first-release-unreachable.md)
 - [A key that ran twice was missed, and a healthy count raised a critical alert](bugs/operations/health-reports.md)
 - [A mixer whose disk hung stayed ready](bugs/operations/hung-mixer-disk.md)
 - [A replica that refused ballots showed as ready](bugs/operations/invisible-reported-fork.md)

@@ -4,7 +4,7 @@
 
 **Method.** `benchmarks/browser-load` on loopback, with one replica on 2 cores that stood for all seven (`--target-replica`), 20,000 descriptors and think times of 13 s.
 Its election had one replica, so the peers' work and the collected statements are missing. Each figure is one run on a shared machine whose speed varied by up to a half.
-All acknowledged ballots were at their receipts' indexes. [A later part](#on-separate-machines) has the goals on separate machines, and [the last](#two-small-clusters) their current verdicts.
+All acknowledged ballots were at their receipts' indexes. [A later part](#on-separate-machines) has the goals on separate machines, and [another](#two-small-clusters) their current verdicts.
 
 ## Where a voter's CPU goes
 
@@ -99,7 +99,7 @@ Binding one source address made `bind` the bottleneck, so on loopback each brows
 **Question.** Do seven replicas of 8 cores carry 10,000 voters a second across real links, and do 2-core replicas keep their throughput at twice their capacity?
 One machine cannot say: the replicas alone have 56 cores, the generators and page hosts need 50 more, and 100,000 open connections need several hosts' descriptors.
 
-**Method.** Two clusters of 41 and 52 VMs; [the manual](../../docs/performance.md#browsers) has the figures. Each held one election on 8-core replicas and one on 2-core ones.
+**Method.** Two clusters of 41 and 52 VMs; [the last part](#the-first-three-clusters-figures) has the figures. Each held one election on 8-core replicas and one on 2-core ones.
 All had AVX-512; some of cluster 2 lacked `avx_vnni` and `avx512_vp2intersect`, and lost up to 260 s to other guests in their first 5 minutes. The same 2,500 voters had a cast p99 of 372 ms on one and 634 on the other.
 
 **The office hosts the page,** on nginx with the supplied configuration: 45 KB for 10,000 voters a second is 3.6 Gbit/s, half of all the replicas' links. The hosts share one name, and a refused connection leads to the next.
@@ -187,7 +187,7 @@ For the last row a temporary build scored the last byte of an address, which a b
 **Question.** Do real replicas, each with its own queue and clock, admit the same newcomers, so that the old page keeps its throughput? One machine cannot say: its one replica stood for all seven, and so agreed with itself.
 And do 10,000 voters or checks a second, and 200,000 watchers, meet their goals once the pacer follows the utilization, watchers poll more rarely and the generators keep up? Those need 56 cores for the replicas and 120 for the load.
 
-**Method.** 55 VMs with 228 vCPUs for 25 minutes, about 82 core-hours; all lacked `avx_vnni`. [The manual](../../docs/performance.md#browsers) has the figures. The base load's cast p99 was 708 ms, against 372 on cluster 1.
+**Method.** 55 VMs with 228 vCPUs for 25 minutes, about 82 core-hours; all lacked `avx_vnni`. [The last part](#the-first-three-clusters-figures) has the figures. The base load's cast p99 was 708 ms, against 372 on cluster 1.
 Both logs passed the check, with 1,841,739 and 652,519 acknowledged ballots. The failover and the slow replicas were not repeated.
 
 | Goal | Verdict |
@@ -290,3 +290,33 @@ Generators also ran out of descriptors in the failover, 15,590 times. The partit
   The cutoff then resets the same networks everywhere, so voters who have signed in wait for a minute. Cluster 1 met this goal on faster machines, with an earlier pacer.
   The remedy is to let a voter prove its sign-in to another replica before the handshake, for example with session tickets that all replicas accept, or to raise the limit while peers are down. Neither was tried.
 - Replicas with slow disks answered 80,000 casts with status 503, and those voters moved on. Those with 10 Mbit/s repeatedly lost their consensus links after about 20 s.
+
+## The first three clusters' figures
+
+The manual had this table until the runs above replaced its rows on faults.
+
+Each row is one run of 120 s. Replicas had 8 vCPUs, 1 Gbit/s, round trips of 40 ms and 20,000 descriptors. nginx served the page from 5 to 8 uncapped hosts
+of 4 vCPUs. The tunnelled network took about one core of each busy VM, and on cluster 3 the shared hosts withheld 5 to 23% of a replica's time.
+Clusters 1 and 2 ran earlier admission code, and cluster 3 paced newcomers by the process's utilization alone. Every acknowledged ballot was at its receipt's log index, but cluster 1's log was not checked.
+
+| Load | Cluster | Gave up | p99: sign-in; cast |
+| --- | --- | --- | --- |
+| 2,500 voters a second | 3 | 0 | 598; 708 ms |
+| The same, and 200,000 watchers on the replicas | 3 | 0 | 786; 749 ms |
+| 10,000, with status mirrors | 2 | 633 of 1,220,000, on a generator without descriptors | 6.0; 2.7 s |
+| The same, on replicas and page hosts that saturated at 7,500 casts a second | 3 | 10% | 74; 13 s |
+| 5,000; the leader, its successor and a page host are killed | 1 | 0 | 462; 634 ms |
+| 2,500; those two have 20 disk operations a second | 1 | 0 | 1,011; 630 ms |
+| 2,500; those two have 10 Mbit/s and 200 ms more | 1 | 0 | 4,489; 868 ms |
+| 2,500; two replicas cannot reach the leader | 1 | 0 | 577; 679 ms |
+
+| Load | Cluster | Result |
+| --- | --- | --- |
+| 105,000 polls a second, those of 950,000 watchers, at 8 mirrors during a count | 2 | A status is at most 6 s old, once a mirror has had a request. The replicas get 3 requests a second |
+| A count of 1,841,741 ballots with one mixer | 3 | 29 s alone; 27 s with 200,000 watchers on the replicas, who each poll every 20 to 25 s |
+| 10,000 receipt checks a second after the result | 3 | All succeed; the median is 261 ms, and the p99 757 ms |
+| 2-core replicas that carry 1,000 voters a second get 2,000 | 3 | 1,000 casts a second, and 409 in the worst 5 s. Latency is normal 80 s after the excess |
+| The same after all replicas were suspended for 60 s | 3 | 148 to 613 casts a second for 20 s; then 890, and at least 651 |
+| They carry 500 a second with `-- --old-page`, which retries as release 0.2.0 does, and get 1,000 | 3 | 215 casts a second, and 90 in the worst 5 s |
+
+Distrust a phase whose `lag_p99_ms` exceeds 100, or that counts `GENERATOR_OUT_OF_DESCRIPTORS`: here the rows with 10,000 voters, the suspension and the old page. A generator of 4 vCPUs makes about 500 voters a second.
