@@ -128,6 +128,80 @@ After entries were bound to the log, `partition-at-peak-load` passed again at `e
 The flood cost throughput. Voters got about 1,100 receipts a second while it lasted, with a replica restarting and the sender on the same 8
 cores, and over 6,000 afterwards. The run does not separate those causes.
 
+## Release 0.3.0
+
+A model that wrote none of the product recorded four elections, and checked each record with code that it wrote from the specification. The scripts are not committed.
+**No saved ballot was lost and no answer was false. Two promises broke: the order of a batch, and a mirror's start during an outage.** Both are known issues with an expected failure.
+
+### Method
+
+Each election was binding, with manifest version 4, default timeouts, 7 replicas, 5 mixers, 2 registrars and a roll of 20,000, set up by the deployment guide's commands. Two ran at a time on 8 cores.
+Nodes reached each other through TCP proxies. From the opening to the outcome, two replicas at a time were killed, paused, cut off, or restarted from a backup or an empty disk; so was one mixer at a time, up to three in the count.
+The leader and the lease holder were preferred. The faults were random, without a seed.
+
+The clients were voters (three quarters through one replica, the rest with direct lookups), registrars, operators, watchers of every replica, a mirror that was killed every 40 s, and both verifiers.
+Voters also revoted, raced themselves, replayed and sent altered ballots. A few credentials were far busier than the rest.
+
+| Election | Also | Outcome |
+| --- | --- | --- |
+| 1 | A delayed opening, a postponement, an imposed embargo; a batch of 400; all replicas killed in voting; a running mixer held back for 42 s of its lease; no quorum as the embargo ends | Certified |
+| 2 | A batch of 400; no quorum across the close; a mixer lost for good; all replicas killed in the count; orders after the seal; three replicas afterwards, one restored and one behind | Certified |
+| 3 | An outage of 46 s across the close, and its confirmation; a cancellation stored during an outage in which the embargo ends | Cancelled |
+| 4 | No revoting; a batch of 5,000 with the leader interrupted repeatedly; a cancellation under load | Cancelled |
+
+The checker replays the final log, and compares each answer with the state at the log size that the answer names. It verifies Merkle proofs and the signatures of checkpoints, statements, statuses, roll changes and orders, but no zero-knowledge proof.
+Instead it compares the decrypted ballots, which take 603 values, with the answers that the voters sent. Each of its 78 checks failed on an altered copy of a record.
+
+The check ran once on the frozen commit, and once more, unchanged, because a revert in the admission of connections followed.
+
+| | `186c7faf` | `0047c76e`, the release's code |
+| --- | --- | --- |
+| Duration | 699 s | 744 s |
+| Faults of one node; losses of the quorum among them | 125; 6 | 134; 6 |
+| HTTP answers | 168,559 | 177,037 |
+| Logged ballots; counted in the two certified elections | 12,950; 5,324 | 11,849; 3,853 |
+| Revocations; reissues | 4,710; 2,040 | 4,597; 2,004 |
+| Voters with a ballot refused after a revocation; with a revocation refused after a ballot | 610; 452 | 551; 435 |
+| Receipts; statements; permanent refusals | 22,323; 98,106; 38,233 | 21,236; 96,735; 38,577 |
+| Checkpoints; signed statuses; the mirror's checkpoints | 14,792; 3,049; 198 | 16,729; 3,291; 270 |
+| Failed checks | The batch's order; the mirror's start | The batch's order |
+
+### Results
+
+The ids are those of [the list of promises](../../design/promises.md). A row holds for both runs.
+
+| Promise | Result |
+| --- | --- |
+| P1, P2, P5 | Held |
+| P3 | Not checked: no node cheated. Each shuffle took the whole current list |
+| P4 | Held for retries, refusals and the order of entries. Only the two verifiers checked the proofs |
+| P6 | Not checked, except that 3 replicas shuffled for the lost mixer and that only the last list was decrypted |
+| P7 | Held for the log, where no trustee has two shuffles and none is blamed. What trustees sent was not recorded |
+| R1, R2, R3, R5 | Held. No credential reached the limit of 15 reissues |
+| R4 | **The order broke** in the batch of 5,000, at 2 and at 5 positions; in the batches of 400 it held. Every row had a true outcome, also after the submitter was killed |
+| R6 | Held for the content and the signatures. An export before the close was not tried |
+| O1, O3, O4 | Held |
+| O2 | Held for the log, and orders after the seal were refused. Shares outside the log were not observed |
+| T1 | Held for one slow mixer of 5, which shuffled on its first attempt. No coalition was tried |
+| T2 | Not checked |
+| T3 | Held for a confirmation. The other two ends of a suspension were not tried |
+| V1, V2 | Held with replicas that fail but do not lie. No cache or page was used |
+| V3 | Not checked |
+| V4 | Held for completeness and resumption; no fork was tried. **The start broke** in the first run: `archive --follow` exited 1 when it started while all replicas were down. The second run did not meet that case, and the code is the same |
+| Other pages | Held: restored replicas rejoin, three replicas confirm receipts after the outcome, a following audit ends with the result, and both verifiers agree with the record. The rest was not checked |
+
+The load was low: tens of logged ballots a second, on cores that also started the JVMs. So the check says nothing about speed, overload, the revote limit, power loss, the relay, or decryption in slices.
+It repeats a command up to six times while nodes are down; only `participation export` needed that.
+
+### Rehearsals
+
+| Finding | Consequence |
+| --- | --- |
+| One of two batches of 5,000 was out of order. By reading: without a leader the client sends a run to a follower, whose forwarded entries can overtake each other | Not fixed, because a guarantee needs a state rule. The order still does not depend on the office's list |
+| `openapi.yaml` lacked `invalid_content` for a ballot and `already_voted` for a revocation | Added. The checker had lacked the first too |
+| The harness interrupted the lease holder without end, so the count never finished | At most three faults of mixers in a count |
+| On 3 shared cores a replica needed up to 113 s to rejoin, half of it before its first log line | The check waits 180 s instead of 120 s; this was set before the runs that count |
+
 ## Open
 
 - A mixer must stay up until the result, because its aggregate shares follow its decryption share.
