@@ -78,6 +78,7 @@ Each file records one decision or one bug, with its numbers, failures and wrong 
 - [Twelve cold JVMs on two cores](decisions/rehearsal-start-up.md)
 - [Keeping the links busy between steps](decisions/relay-overlap.md)
 - [Who sends the chunks of a faulty relay](decisions/relay-substitutes.md)
+- [The fault tests of release 0.3.0](decisions/release-checks.md)
 - [Reading the Bayer-Groth code beside its specification](decisions/review-bayer-groth-code.md)
 - [Review of sending ahead of a lease](decisions/review-early-release.md)
 - [Review of the changes for the national size](decisions/review-national-size.md)

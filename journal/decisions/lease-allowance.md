@@ -72,4 +72,4 @@ The last column is **calculated**: the stalls, plus 27 steps of 5 to 8 s, 30 s f
 The silent mixers post `Ready` twice, so each costs both turns. Dead ones would cost at most their first. The coalition is weaker than the search's, whose 1,802 s and the decryption **miss** 30 minutes by about 30 s:
 its mixers use one turn, and its replicas stall no lease.
 
-**Repeated on release 0.3.0,** two at a time on six busy cores, the three scenarios took 525, 1,272 and 1,336 s. `stalling-thirteen-dead-mixers` took 366 s; its 13 first turns of 13 s give 362 to 443 s at full size by the same calculation.
+**Repeated on release 0.3.0,** two at a time on six busy cores, the three scenarios took 525, 1,272 and 1,336 s. `stalling-thirteen-dead-mixers` took 366 s, and 257 s alone on those cores; its 13 first turns of 13 s give 362 to 443 s at full size by the same calculation.

@@ -40,6 +40,9 @@ The log took two requests for each 256 entries, on 8 connections: 156 s of round
 so the link idled during every multiplication. `BlobSequence` now prefetches across blobs, in the order that `BatchChecker` announces; at 300 Mbit/s the proofs took 96 s on a wire that needs 95.
 The changes were not timed apart. The link still idles while the roll is checked and during the first step, whose input comes from the state. The sealed list is downloaded twice.
 
+With 40 mixers and 14.9 GB, on 8 idle Zen 5 vCPUs at 1 Gbit/s and 40 ms, `0047c76e` took **155 s** and 1.6 GiB, on a wire that needs 127 s. The archive was in the server's page cache.
+A run before it took 222 s, for an unknown cause; the server's disk is a candidate. **Wrong guess:** that the buffer of 128 chunks is too small. The proofs arrive at the link's rate, and 384 chunks were no faster.
+
 `archive` of 0.56 GB took 10.5 s instead of 24.4 through the proxy at 1 Gbit/s, and 19 instead of 41 from Python's server. Of 2.13 GB it took 25.5 s, with 0.32 GiB resident.
 
 ## Following
